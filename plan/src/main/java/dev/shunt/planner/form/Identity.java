@@ -86,7 +86,7 @@ public record Identity(long high, long low, long shape, long fringe, long outlin
     }
 
     /** This identity with the shape of another. */
-    Identity shapedAs(Identity other) {
+    public Identity shapedAs(Identity other) {
         return new Identity(high, low, other.shape, other.fringe, other.outline);
     }
 

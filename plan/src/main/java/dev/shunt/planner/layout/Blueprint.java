@@ -89,13 +89,26 @@ public final class Blueprint {
     /** Once all views are laid out: an empty blueprint in which to lay them out again, if this one cannot stand or can be bettered. */
     public Optional<Blueprint> nextAttempt() {
         if (hindsight.allowsSpareLookups() && hasCycle()) {
-            return Optional.of(with(new Hindsight(false, hindsight.laterIndexes())));
+            return Optional.of(with(new Hindsight(false, hindsight.laterIndexes(), hindsight.firstStages())));
         }
+        Map<Identity, Atom.Group> firstStages = firstStages();
         List<IndexedRows> late = attempt < MOST_ATTEMPTS_TO_SHARE ? joins.lateIndexes() : List.of();
-        return late.isEmpty()
+        return late.isEmpty() && firstStages.size() == hindsight.firstStages().size()
                 ? Optional.empty()
                 : Optional.of(with(new Hindsight(
-                        hindsight.allowsSpareLookups(), Lists.concatenate(hindsight.laterIndexes(), late))));
+                        hindsight.allowsSpareLookups(),
+                        Lists.concatenate(hindsight.laterIndexes(), late),
+                        firstStages)));
+    }
+
+    private Map<Identity, Atom.Group> firstStages() {
+        var found = new HashMap<>(hindsight.firstStages());
+        for (Design design : designs.values()) {
+            if (design instanceof GroupDesign groups && !groups.hasFirstStage()) {
+                TwoStageGroups.firstStageFor(groups, precedent).ifPresent(first -> found.put(groups.id(), first));
+            }
+        }
+        return found;
     }
 
     private Blueprint with(Hindsight learnt) {
@@ -277,7 +290,12 @@ public final class Blueprint {
     }
 
     private GroupDesign designOf(Atom.Group group) {
-        return design(group.id(), GroupDesign.class, () -> new GroupDesign(this, group, keyOf(group), placeholder()));
+        return design(group.id(), GroupDesign.class, () -> {
+            Optional<Atom.Group> firstStage =
+                    Optional.ofNullable(hindsight.firstStages().get(group.id()));
+            firstStage.ifPresent(first -> groups(first).markAsFirstStageOf(group));
+            return new GroupDesign(this, group, firstStage, keyOf(group), placeholder());
+        });
     }
 
     GroupKey keyOf(Atom.Group group) {

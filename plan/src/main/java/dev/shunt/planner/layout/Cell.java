@@ -17,11 +17,18 @@ public record Cell(Accumulator.Kind kind, Term argument, List<Atom.Group> levels
 
     /** Says what its state is. An extreme keeps every value that it is fed, so for one it matters who feeds it. */
     public Identity stateId() {
-        return isTotal() || route.isEmpty() ? id() : id().and(route.getFirst().id());
+        return isTotal() || route.isEmpty()
+                ? id()
+                : id().and(route.getFirst().id()).shapedAs(id());
     }
 
     public boolean isTotal() {
         return kind == Accumulator.Kind.BIGINT_TOTAL || kind == Accumulator.Kind.NUMERIC_TOTAL;
+    }
+
+    /** Whether it is fed the groups' own rows, and not finer groups. */
+    boolean isOfTheRows() {
+        return levels.isEmpty() && route.isEmpty();
     }
 
     /** The same cell in the first group of the route. */

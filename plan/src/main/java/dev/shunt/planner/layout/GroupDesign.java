@@ -33,6 +33,7 @@ public final class GroupDesign implements Design {
 
     private final Blueprint blueprint;
     private final Atom.Group group;
+    private final Optional<Atom.Group> firstStage;
     private final GroupKey key;
     private final Store.Groups shape;
     private final String view;
@@ -43,10 +44,13 @@ public final class GroupDesign implements Design {
     private final IdentityHashMap<Attribute, Expression> readings = new IdentityHashMap<>();
 
     private boolean written;
+    private Optional<Identity> secondStage = Optional.empty();
 
-    GroupDesign(Blueprint blueprint, Atom.Group group, GroupKey key, StoreId placeholder) {
+    GroupDesign(
+            Blueprint blueprint, Atom.Group group, Optional<Atom.Group> firstStage, GroupKey key, StoreId placeholder) {
         this.blueprint = blueprint;
         this.group = group;
+        this.firstStage = firstStage;
         this.key = key;
         this.shape = new Store.Groups(
                 placeholder, key.terms().size(), key.partitionWidth(), List.of(), List.of(), Optional.empty());
@@ -84,6 +88,24 @@ public final class GroupDesign implements Design {
 
     public Rows input() {
         return group.input();
+    }
+
+    Atom.Group group() {
+        return group;
+    }
+
+    /** See {@link TwoStageGroups}. */
+    public boolean hasFirstStage() {
+        return firstStage.isPresent();
+    }
+
+    /** The groups of which these are the first stage, if they are. */
+    public Optional<Identity> secondStage() {
+        return secondStage;
+    }
+
+    void markAsFirstStageOf(Atom.Group second) {
+        secondStage = Optional.of(second.id());
     }
 
     public GroupKey key() {
@@ -195,7 +217,11 @@ public final class GroupDesign implements Design {
         return held(new Cell(kind, argument, measure.levels(), measure.route()));
     }
 
-    private Term held(Cell cell) {
+    private Term held(Cell asked) {
+        Cell cell = firstStage
+                .filter(_ -> asked.isOfTheRows())
+                .map(buckets -> new Cell(asked.kind(), asked.argument(), List.of(), List.of(buckets)))
+                .orElse(asked);
         Integer position = positions.get(cell.id());
         if (position == null) {
             var edges = new ArrayList<>(cell.route().isEmpty() ? fromRows(cell) : fromFinerGroups(cell));
@@ -234,7 +260,9 @@ public final class GroupDesign implements Design {
         Tap groups = blueprint.taps(Rows.of(finer), List.of()).getFirst();
         GroupDesign source = blueprint.groups(finer);
         Cell wanted = cell.finer();
-        Pivot pivot = source.positions.containsKey(wanted.id()) ? Pivot.none(wanted) : Pivot.of(wanted, finer);
+        Pivot pivot = source.positions.containsKey(wanted.id()) || source.secondStage.isPresent()
+                ? Pivot.none(wanted)
+                : Pivot.of(wanted, finer);
         Edge keys = groups.where(filterOver(finer)).where(pivot.filter()).edge(keysOver(List.of(finer)));
         var values = new ArrayList<>(keys.columns());
         values.add(StoredColumns.read(source.held(pivot.cell())));

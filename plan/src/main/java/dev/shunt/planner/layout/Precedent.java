@@ -3,6 +3,7 @@ package dev.shunt.planner.layout;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.wiring.ForeignKey;
 import java.util.List;
 import java.util.Optional;
@@ -13,6 +14,13 @@ public interface Precedent {
     record LiveIndex(StoreId store, IndexedRows rows, List<Identity> columns) {}
 
     record LiveJoin(Likeness left, Likeness right) {}
+
+    record LiveGroups(Identity id, List<Identity> columns) {}
+
+    List<LiveGroups> groupsOf(Rows rows);
+
+    /** Those that the live view of that name depends on, if there is one. */
+    List<LiveGroups> groupsServing(String view);
 
     Optional<GroupKey> keyOf(Atom.Group group);
 

@@ -1,10 +1,8 @@
 package dev.shunt.planner.layout;
 
 import dev.shunt.expression.Function;
-import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Atom.Ranked;
 import dev.shunt.planner.form.Attribute;
-import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
@@ -26,9 +24,6 @@ import java.util.function.UnaryOperator;
  * @param rows the same as those asked for, over the second stage
  */
 record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
-    /** A prime, so that keys that count in steps still fill them all. */
-    private static final long BUCKETS = 127;
-
     /** How many rows a bucket passes on. There is room to raise the usual limits without any work. */
     private static final List<Long> BOUNDS = List.of(100L, 1_000L);
 
@@ -39,14 +34,8 @@ record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
                 || !rows.classes().isEmpty()) {
             return Optional.empty();
         }
-        Optional<Term> key = Dependencies.keyOf(ranked.input()).stream()
-                .flatMap(List::stream)
-                .filter(term -> term instanceof Term.Leaf leaf
-                        && leaf.instance().atom() instanceof Atom.Table
-                        && term.type().kind().integral())
-                .map(term -> modulo(Terms.cast(term, Type.BIGINT)))
-                .reduce((first, second) -> modulo(Terms.call(Function.ADD, Type.BIGINT, first, second)));
-        return key.filter(_ -> hasFewPartitions(ranked, rows))
+        return Buckets.of(ranked.input())
+                .filter(_ -> hasFewPartitions(ranked, rows))
                 .flatMap(bucket -> BOUNDS.stream()
                         .filter(bound -> isWithin(bound, rows))
                         .findFirst()
@@ -88,10 +77,6 @@ record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
                 Rows.of(second.atom())
                         .where(rows.conditions().stream().map(restate).toList()),
                 restate);
-    }
-
-    private static Term modulo(Term value) {
-        return Terms.call(Function.MODULO, Type.BIGINT, value, Terms.literal(BUCKETS, Type.BIGINT));
     }
 
     private static Term ranksWithin(long bound, Instance ranking) {

@@ -132,17 +132,30 @@ final class GroupAssembly {
 
     PlacedStore create(boolean mayRollUp) {
         var id = new StoreId(reuse.nextNumber());
-        Method otherwise = design.standsForIndex() ? Method.INDEX : Method.BUILD;
+        Method otherwise = methodOfCreating();
         for (int i = 0; i < columns.size(); i++) {
             if (!(mayRollUp && addPatchedRollUp(id, i))) {
                 add(id, i, otherwise, mayRollUp);
             }
-            if (reuse.steps().get(new Part(id, placed[0].id())).method() != Method.BUILD) {
+            if (reuse.steps().get(new Part(id, placed[0].id())).method() != Method.BUILD && !design.hasFirstStage()) {
                 otherwise = Method.EXTEND;
             }
         }
         return finish(new Store.Groups(
                 id, keyWidth, design.shape().partitionWidth(), List.of(placed), List.of(), Optional.empty()));
+    }
+
+    /** Two stages are described as one store would be. */
+    private Method methodOfCreating() {
+        if (design.secondStage().filter(reuse.live()::holds).isPresent()) {
+            return Method.EXTEND;
+        }
+        if (design.hasFirstStage()) {
+            StoreId first = edges.getFirst().getFirst().input().stores().getFirst();
+            BuildStep step = reuse.steps().get(Part.first(reuse.circuit().store(first)));
+            return step != null && step.method() == Method.BUILD ? Method.BUILD : Method.ROLL_UP;
+        }
+        return design.standsForIndex() ? Method.INDEX : Method.BUILD;
     }
 
     /** False if it cannot be done, or if a plain roll-up will do. */
@@ -183,9 +196,20 @@ final class GroupAssembly {
                 new BuildStep(
                         new Part(store, placed[i].id()),
                         rolledUp.isPresent() ? Method.ROLL_UP : method,
-                        column.view(),
+                        viewThatNeeds(column),
                         during),
                 edges.get(i));
+    }
+
+    /** A new first stage takes over live totals, but not on account of the views that read those. */
+    private String viewThatNeeds(GroupDesign.Column column) {
+        List<Label> second = design.secondStage().map(reuse.live()::holding).orElse(List.of());
+        return Stream.concat(Stream.of(column), columns.stream())
+                .filter(each -> second.stream()
+                        .noneMatch(label -> label.find(each.cell().id()).isPresent()))
+                .findFirst()
+                .orElse(column)
+                .view();
     }
 
     private void place(int i, Accumulator accumulator) {

@@ -104,6 +104,21 @@ public final class LiveState implements Precedent {
     }
 
     @Override
+    public List<LiveGroups> groupsOf(Rows rows) {
+        return grouping(rows).stream().map(LiveState::asGroups).toList();
+    }
+
+    @Override
+    public List<LiveGroups> groupsServing(String view) {
+        return groupsBehind(view).stream().map(LiveState::asGroups).toList();
+    }
+
+    private static LiveGroups asGroups(Label label) {
+        return new LiveGroups(
+                label.id(), label.columns().stream().map(Label.Column::id).toList());
+    }
+
+    @Override
     public List<LiveIndex> indexesLike(IndexedRows rows) {
         return indexesByOutline.getOrDefault(rows.likeness().outline(), List.of()).stream()
                 .map(label -> new LiveIndex(

@@ -81,7 +81,9 @@ public final class Placer {
 
     private List<ReuseRule<WantedGroups>> rulesFor(GroupDesign groups) {
         return ReuseRules.FOR_GROUPS.stream()
-                .filter(rule -> !(rule instanceof RecomputeGroups && notRecomputed.contains(groups.id())))
+                .filter(rule -> !(rule instanceof RecomputeGroups
+                        && (notRecomputed.contains(groups.id())
+                                || groups.secondStage().isPresent())))
                 .toList();
     }
 
