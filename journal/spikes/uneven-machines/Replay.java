@@ -29,7 +29,7 @@ public class Replay {
         var shape = new ClusterShape(
                 IntStream.range(0, nodes).mapToObj(n -> new Peer(new NodeId(n), "z" + n % 3, "127.0.0.1", n)).toList(), 4 * nodes);
         replicas = PlacementPolicy.place(shape, Placement.NONE, new TreeSet<>(shape.nodes()), (_, _) -> ShardFiles.NONE).replicas();
-        for (int reach : new int[] {0, 1, 3}) {
+        for (int reach : new int[] {1, 3}) {
             System.out.printf("%nSpeeds over %d s. As recorded: %d s%n", 10 + 20 * reach, 10 * windows.size());
             compare(IntStream.range(0, windows.size())
                     .mapToObj(at -> mean(windows.subList(Math.max(0, at - reach), Math.min(windows.size(), at + reach + 1))))
