@@ -80,3 +80,14 @@ It also showed:
 
 ## The fourth question
 Slower machines are now given fewer shards to lead. Does that gauge see the way in which real machines are slow? Here it has met only a busy loop. It takes the same fifteen.
+
+## The fourth run
+Commit `1f5e9adf`, once, on fifteen other machines, without faults. The first build took 71 s and the changes 67 s; the rate was held, and the worst lag was 2.1 s.
+The gauge did follow the busiest machines, but which those were changed every half minute, and one move waited 35 s for its turn. [The rule was fitted again](leaders-by-speed.md).
+The machines differed, so nothing here says what the balancer gains.
+
+Then all power was cut in the middle of a revert of change 11. The cluster was healthy after 7 s, and the migration ended, having read 22M of its 1,128M rows twice. All 274,600 acknowledged rows were there.
+
+## The last question
+Is the target met? That is stated for forty machines, and takes four loads of 3 billion rows, as a benchmark's traffic changes its rows: `parcels`, the same with faults, the same at 250,000 changes a second, and `larkspur`.
+Two sets of forty take two each, side by side.
