@@ -19,6 +19,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -73,6 +74,10 @@ public final class VectorCompiler {
         if (!(expression instanceof Call call) || Expressions.columns(call).isEmpty()) {
             Vector constant = Vector.repeating(Evaluator.lenient(expression).evaluate(new Object[0]));
             return _ -> constant;
+        }
+        Optional<FieldReader> field = FieldReader.of(call);
+        if (field.isPresent()) {
+            return remembered(field.get()::evaluate, true);
         }
         if (RowByRow.isBestTakenWhole(call)) {
             VectorEvaluator whole = RowByRow.whole(call, meter);
