@@ -248,7 +248,7 @@ public final class Transition {
             List<Expression> nulls = fork.during().getFirst().columns().stream()
                     .<Expression>map(column -> new Expression.Constant(null, column.type()))
                     .toList();
-            var edges = new ArrayList<>(fork.during());
+            var edges = new ArrayList<>(meanwhile.edgesInto(fork.part()));
             edges.add(new Edge(new Input.Unit(), Expression.FALSE, nulls, Expression.ONE, true));
             meanwhile.connect(fork.part(), edges);
         });
