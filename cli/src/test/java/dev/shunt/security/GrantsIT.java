@@ -140,6 +140,22 @@ class GrantsIT {
     }
 
     @Test
+    void toolsAreToldWhichTablesTheUserMayUse() throws SQLException {
+        apply(GRAPH + GRANTS + "GRANT INSERT ON orders TO ana");
+        String privileges = """
+                SELECT relname, has_any_column_privilege(current_user, format('%I.%I', nspname, relname), 'select'),
+                    has_table_privilege(c.oid, 'DELETE, INSERT'), has_column_privilege(c.oid, 1, 'UPDATE')
+                FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                WHERE relname IN ('codes', 'nodes', 'orders', 'pg_class') ORDER BY 1""";
+
+        assertThat(rows(ana, privileges)).isEqualTo("codes,t,f,f;nodes,f,f,f;orders,f,t,f;pg_class,t,f,f");
+        assertThat(rows(admin, privileges)).isEqualTo("codes,t,f,f;nodes,t,f,f;orders,t,t,t;pg_class,t,f,f");
+        assertThat(rows(ana, "SELECT has_table_privilege('staff', 'SELECT')")).isEqualTo("f");
+        assertThat(rows(admin, "SELECT has_table_privilege('ana', 'staff', 'SELECT') IS NULL"))
+                .isEqualTo("t");
+    }
+
+    @Test
     void aStoreShowsItsCostsAndItsHeaviestKeyToWhoeverMayReadThat() throws SQLException {
         String store = "SELECT %s FROM shunt.stores WHERE views = '{newest}'";
         execute(

@@ -6,6 +6,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.expression.Expressions;
 import dev.shunt.system.dialect.Oids;
+import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -83,7 +84,7 @@ final class CatalogTables {
         return entries.stream().flatMap(entry -> entry.liveName.stream());
     }
 
-    Stream<Object[]> relations() {
+    Stream<Object[]> relations(Viewer viewer) {
         return entries.stream()
                 .map(entry -> ClusterTables.row(
                         entry.oid(),
@@ -98,7 +99,19 @@ final class CatalogTables {
                                         ", ",
                                         column -> table.columns().get(column).name())),
                         entry.liveName,
-                        Oids.of(entry.schema, "")));
+                        Oids.of(entry.schema, ""),
+                        privilegesOn(entry, viewer)));
+    }
+
+    private static ArrayValue privilegesOn(Entry entry, Viewer viewer) {
+        String name = entry.schema.equals("public") ? entry.name : entry.schema + "." + entry.name;
+        return new ArrayValue(Stream.of(Privilege.values())
+                .filter(privilege -> privilege == Privilege.SELECT || entry.table.isPresent())
+                .filter(privilege -> entry.kind.equals("system")
+                        ? viewer.readsAll() || !ClusterTables.FOR_READERS_OF_ALL.contains(name)
+                        : viewer.privileges().test(privilege, name))
+                .<Object>map(Privilege::name)
+                .toList());
     }
 
     Stream<Object[]> indexes() {

@@ -26,9 +26,12 @@ import java.util.stream.Stream;
 /** The rows of the tables in {@code shunt.sql}. Those about the cluster are as of now, and not of the snapshot. */
 record ClusterTables(
         CatalogTables listing, Database database, Database unguarded, Viewer viewer, SessionState session) {
+    /** Those that are {@linkplain #ask asked for} as the user, whose role may not suffice. */
+    static final Set<String> FOR_READERS_OF_ALL = Set.of("shunt.nodes", "shunt.migrations", "shunt.changes");
+
     List<Object[]> rowsOf(String table) {
         Stream<Object[]> rows = switch (table) {
-            case "shunt.relations" -> listing.relations();
+            case "shunt.relations" -> listing.relations(viewer);
             case "shunt.indexes" -> listing.indexes();
             case "shunt.columns" -> listing.columns();
             case "shunt.grants" ->

@@ -3,7 +3,7 @@
 
 CREATE TABLE "shunt.relations" (
   oid BIGINT PRIMARY KEY, schema TEXT, name TEXT, kind TEXT, key_oid BIGINT, key_positions TEXT, key_columns TEXT,
-  live_name TEXT, schema_oid BIGINT);
+  live_name TEXT, schema_oid BIGINT, own_privileges TEXT[]);
 
 -- With the primary keys. Positions and options are as in pg_index.
 CREATE TABLE "shunt.indexes" (
