@@ -151,6 +151,8 @@ class GrantsIT {
         assertThat(rows(ana, privileges)).isEqualTo("codes,t,f,f;nodes,f,f,f;orders,f,t,f;pg_class,t,f,f");
         assertThat(rows(admin, privileges)).isEqualTo("codes,t,f,f;nodes,t,f,f;orders,t,t,t;pg_class,t,f,f");
         assertThat(rows(ana, "SELECT has_table_privilege('staff', 'SELECT')")).isEqualTo("f");
+        assertThat(rows(ana, "SELECT has_table_privilege('Marts.CODES', 'SELECT')"))
+                .isEqualTo("t");
         assertThat(rows(admin, "SELECT has_table_privilege('ana', 'staff', 'SELECT') IS NULL"))
                 .isEqualTo("t");
     }
