@@ -109,6 +109,15 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [What a live write and an epoch cost](cost-of-a-write.md)
 - [Indexes](indexes.md)
 - [Outputs: positions that no replay can move, and a difference that needs no old version](outputs.md)
+- [What a change writes, and what the log waits for](bytes-written.md)
+- [Estimates against outcomes](estimates-against-outcomes.md)
+- [Fewer passes in a migration](fewer-passes.md)
+- [Grants](grants.md)
+- [Slower machines lead fewer shards](leaders-by-speed.md)
+- [Reads for applications](reads-for-applications.md)
+- [A heap that does not grow with the data, and files that are not in memory](state-beyond-the-heap.md)
+- [What each store costs](store-costs.md)
+- [MIN and MAX in two stages](two-stage-extremes.md)
 
 ## Writes and sources
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
@@ -128,6 +137,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Debezium's snapshots are taken from its notifications](debezium-by-its-notifications.md)
 - [A source fills a new column before the swap](filling-a-sources-column.md)
 - [What made writers wait during a change](writers-first.md)
+- [Debezium's heartbeat reads the catalog](debezium-reads-the-catalog.md)
 
 ## Running a cluster
 - [Backups are text, and a restore fills the views afterwards](backup.md)
@@ -319,6 +329,8 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [Debezium drops changes as it resumes](bugs/debezium-drops-changes-as-it-resumes.md)
 - [Leaders moved between a backfill's scan and its checkpoint](bugs/leaders-move-between-stages.md)
 - [A voter forgot a change of voters, and committed entries were lost](bugs/forgotten-change-of-voters.md)
+- [A fork without a fill lost its copies](bugs/fork-lost-its-copies.md)
+- [A coordinator judged nodes before it had heard them](bugs/late-first-reports.md)
 
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
