@@ -20,6 +20,9 @@
         <include>docs/**</include>
         <include>examples/**</include>
         <include>journal/*.md</include>
+        <include>journal/bugs/*.md</include>
+        <include>promises/*.md</include>
+        <include>referee/*.md</include>
       </includes>
       <excludes><exclude>deploy/release.xml</exclude><exclude>deploy/Containerfile</exclude><exclude>deploy/compose.yml</exclude></excludes>
     </fileSet>
