@@ -7,7 +7,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** The transport of a test that answers all calls itself. */
-interface CallsOnly extends Transport {
+public interface CallsOnly extends Transport {
     @Override
     default NodeId self() {
         return new NodeId(0);

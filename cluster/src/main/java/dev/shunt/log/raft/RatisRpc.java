@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.conf.Parameters;
@@ -85,11 +86,14 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
             throw new IOException("This voter may not stand before it has caught up");
         }
         NodeId voter = RatisNames.node(request.getServerRequest().getReplyId());
-        byte[] reply = IOUtils.getFromFuture(
-                host.transport().call(voter, LogMessages.VOTE, request.toByteArray()), () -> voter);
+        CompletableFuture<byte[]> call = host.transport().call(voter, LogMessages.VOTE, request.toByteArray());
         if (!request.getPreVote()) {
+            // The candidate's own vote must be durable before it counts another. It flushes while the voter does, as
+            // both
+            // must end within one election timeout.
             host.disk().syncNames();
         }
+        byte[] reply = IOUtils.getFromFuture(call, () -> voter);
         // A former voter finds out that it is one by itself, and then closes in good order.
         return RequestVoteReplyProto.parseFrom(reply).toBuilder()
                 .setShouldShutdown(false)
