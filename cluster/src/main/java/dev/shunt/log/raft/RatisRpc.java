@@ -89,8 +89,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
         CompletableFuture<byte[]> call = host.transport().call(voter, LogMessages.VOTE, request.toByteArray());
         if (!request.getPreVote()) {
             // The candidate's own vote must be durable before it counts another. It flushes while the voter does, as
-            // both
-            // must end within one election timeout.
+            // both must end within one election timeout.
             host.disk().syncNames();
         }
         byte[] reply = IOUtils.getFromFuture(call, () -> voter);
