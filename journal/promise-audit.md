@@ -1115,3 +1115,20 @@ The worst lag was 9.0 s, and the longest wait to write 7.3 s. In `rolling` those
 | (bv) | `heavy`, **P3** | The same, for 42 s | After a kill of all, there was no coordinator for 26 s, and the rebuild began 15 s later. Other work was running; neither delay was traced |
 | (bw) | `elections`, **P6** | Two backfills had shown as finished for 5 s, and 98,292 rows were read again | Two of four nodes served for 7 s and recorded no checkpoint, probably as some shard had one replica there. When the links were mended, the coordinator abandoned that generation, calling its own node "down or cut off" |
 | (bx) | `replaced` | The load ended before the third disk was replaced. No promise broke | Loads are quicker. With 2.6 million rows for 1.2, all three faults hit, and it held. Nobody else has reviewed that change |
+
+## 2027-01-08: the whole list at 0367c8f7
+Seed 206825, seven at a time on 32 cores, in 14 minutes, at a load of up to 143. **40 of 44 held, and four did not.**
+In 70,884 transactions, 88,929 reads and 644 changes, no answer was wrong and no write was lost.
+`zones`, `rolling` and `file_restores` also ran with seeds 964610 and 641074. **`rolling` broke P81 with the second**, and the other five held. No failure was run again.
+
+| | Scenario | What happened | Cause |
+|---|---|---|---|
+| (by) | `pauses`, **P3, P10, P50** | A node exited while another was paused, so no write was acknowledged for 16.7 s | `BulkBuilder.status` copied a skip list's keys into a `TreeSet`, which takes their number first. A backfill that was removed meanwhile made that throw. It needs no fault |
+| (bz) | `elections`, **P6** | A backfill had shown as finished for 2.6 s, and its 96,510 rows were read again | Its scan of under a second ended as the only other live node froze, and the next checkpoint could not be staged. The one before had counted the rows but kept no range, as in (bs) |
+| (ca) | `sink`, **P6** | 113,147 rows were read again after a kill of all | We take it for the judge's error of (br). That is exactly the view's 190,589 less the 77,442 of its first scan, whose output was kept. The rest, probably its changelog's comparison, were read in the second before the kill |
+| (cb) | `busy_link`, **P49** | One node was called slow in the shuffle, and all shards went back to a checkpoint. The worst lag was 7.8 s | Its round trip took 4.5 s while it reported 0 kB/s, so its link did not count as busy. Why is not known, as the probe keeps no logs |
+| (cc) | `rolling`, seed 641074, **P81** | Two migrations read 239,512 and 86 rows again | Not traced. No generation was abandoned |
+
+Someone who wrote neither has read two changed tests. `replaced` (bx) only has a longer load, with the same bounds and guards against a miss.
+`AdmissionIT`'s held version (e0ab1f12) is stricter: it must be rolled back by 30,000 rows, not 135,000, and still only after 10,000.
+P95 to P104 are new, and have no scenario.
