@@ -235,6 +235,7 @@ public final class BulkBuilder {
     /** {@code done} is what the shards know of the attached backfills. */
     public BuildStatus status(SortedSet<BackfillId> done) {
         List<RunningBackfill> all = List.copyOf(running.values());
+        var begun = new TreeSet<BackfillId>();
         var computed = new TreeSet<BackfillId>();
         var endedRanges = new TreeSet<BackfillId>();
 
@@ -245,6 +246,7 @@ public final class BulkBuilder {
                 .collect(Collectors.toSet());
         boolean failed = false;
         for (RunningBackfill each : all) {
+            begun.add(each.backfill.id());
             if (each.failure().isPresent()) {
                 failed = true;
             } else if (each.isComputed()) {
@@ -254,7 +256,7 @@ public final class BulkBuilder {
                 endedRanges.add(each.backfill.id());
             }
         }
-        return new BuildStatus(computed, done, endedRanges, new TreeSet<>(running.keySet()), failed, counts.reported());
+        return new BuildStatus(computed, done, endedRanges, begun, failed, counts.reported());
     }
 
     /** Completes once no task reads a snapshot any more. */
