@@ -10,6 +10,8 @@ import dev.shunt.health.ProcessorTimes.Cores;
 import dev.shunt.ledger.Generation;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.topology.NodeId;
+import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -40,6 +42,28 @@ class UnevenMachinesTest {
         assertThat(cluster.state().generation()).isEqualTo(new Generation(even.number() + 2, even.leaders()));
         assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
         rehearsal.finish();
+    }
+
+    @Test
+    void theyStayUntilALostNodesReplicasHaveBeenMadeAgain() {
+        var rehearsal = new Rehearsal(1, Setup.steady().withNodes(5).withShards(20), Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId coordinator = cluster.log.leader().orElseThrow();
+        List<NodeId> others = cluster.nodes().stream()
+                .filter(node -> !node.equals(coordinator))
+                .toList();
+        NodeId victim = others.getFirst();
+        cluster.crash(others.getLast());
+        rehearsal.world.runFor(ofSeconds(10));
+        Generation afterTheLoss = cluster.state().generation();
+
+        cluster.nodes().forEach(node -> steal(cluster, node, node.equals(victim) ? 0.4 : 0));
+        rehearsal.world.runFor(ofSeconds(40));
+        assertThat(cluster.state().generation()).isEqualTo(afterTheLoss);
+
+        rehearsal.world.runFor(ofSeconds(60));
+        assertThat(frequency(cluster.state().generation().leaders(), victim))
+                .isLessThan(frequency(afterTheLoss.leaders(), victim));
     }
 
     private static void steal(SimulatedCluster cluster, NodeId node, double share) {

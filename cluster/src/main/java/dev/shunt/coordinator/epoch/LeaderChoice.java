@@ -50,9 +50,12 @@ final class LeaderChoice {
         if (!disks.isEmpty()) {
             return false;
         }
-        return allReplicasAreReady()
-                ? !approves(leaders)
-                : readyCandidates(this::shouldNotBeginToLead)
+        if (allReplicasAreReady()) {
+            return !approves(leaders);
+        }
+        // A new leader reads its files cold, which takes too long while a lost node's replicas are copied.
+        return roster.usable().containsAll(term.shape().staying())
+                && readyCandidates(this::shouldNotBeginToLead)
                         .filter(candidates -> balancer.canRelieve(leaders, candidates))
                         .isPresent();
     }
