@@ -332,6 +332,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A fork without a fill lost its copies](bugs/fork-lost-its-copies.md)
 - [A coordinator judged nodes before it had heard them](bugs/late-first-reports.md)
 - [No election ended while the disks were slow](bugs/elections-on-slow-disks.md)
+- [A node exited as a backfill ended](bugs/status-raced-with-a-backfills-end.md)
 
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)

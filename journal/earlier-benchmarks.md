@@ -290,7 +290,7 @@ Not run yet: a whole hour, and 1,000 live views.
 ## The new engine before it was tuned
 By [the same method](../docs/benchmarks.md#results). The first run of `3e0d3305` on each workload had a busy host.
 
-| `parcels` ([each run](../docs/results/parcels-20M-3e0d3305-and-f621f67c.txt)) | `3e0d3305` | `f621f67c` | Target | |
+| `parcels` ([each run](results/parcels-20M-3e0d3305-and-f621f67c.txt)) | `3e0d3305` | `f621f67c` | Target | |
 |---|--:|--:|---|---|
 | The 12 changes, s | 150.4, 125.5, 118.1 | 39.5, 34.9, 30.7 | half of DuckDB's | **missed**: 1.1-1.2 times |
 | DuckDB on 32 threads, s | | 34.2, 30.4, 28.1 | | |
@@ -332,3 +332,85 @@ that of change 12 on disk, which took 4.5-4.9 MB against 2.4-2.5. The four estim
 | Acknowledgement during the changes, p99, ms | 171, 135, 131 | 94, 96, 115 | 100 | **missed in one** |
 | Steady CPU, cores | 16.1, 14.4, 14.9 | 10.8, 11.6, 10.4 | | |
 | Peak disk, GB | 4.3, 4.3, 4.2 | 3.3, 3.4, 3.6 | | |
+
+## `7f23d2c5` against `3e0d3305`
+The method is that of [the benchmarks](../docs/benchmarks.md#results).
+
+| `parcels` ([each run](results/parcels-20M-3e0d3305-and-7f23d2c5.txt)) | `3e0d3305` | `7f23d2c5` | Target | |
+|---|--:|--:|---|---|
+| The 12 changes, s | 114.6, 104.1, 118.8 | 19.0, 19.3, 18.1 | half of DuckDB's | **missed**: 0.66-0.70 times |
+| DuckDB on 32 threads, s | | 28.4, 27.5, 27.6 | | |
+| Change 05, s | 14.2, 11.0, 14.4 | 4.1, 4.4, 4.0 | | |
+| Change 06, s | 22.8, 16.9, 20.3 | 2.9, 2.9, 2.8 | | |
+| Change 11, s | 30.5, 31.7, 36.2 | 4.8, 4.3, 4.4 | | |
+| Change 01, metadata, s | 1.17, 1.06, 1.12 | 0.39, 0.41, 0.35 | 0.5 | reached |
+| First build, s | 22.3, 20.7, 21.1 | 9.9, 9.6, 10.0 | DuckDB's | **missed**: 1.7-2.0 times |
+| DuckDB's first build, s | | 5.2, 5.6, 5.0 | | |
+| Load, s | 13.7, 9.2, 10.2 | 6.9, 6.5, 7.1 | 4 | **missed** |
+| Changes/s during the changes | 38,228, 42,279, 37,481 | 59,998, 60,026, 60,006 | 59,400 | reached |
+| The lowest in 10 s | | 58,763, 58,500, 57,938 | 57,000 | reached |
+| Lag during the changes, p99, s | 3.7, 3.5, 3.6 | 1.4, 1.9, 1.5 | 1 | **missed** |
+| The worst lag, s | 4.5, 5.2, 4.0 | 1.6, 2.1, 1.6 | 3 | reached |
+| Acknowledgement, steady, p50, ms | 27, 26, 25 | 9.1, 9.6, 8.9 | 8 | **missed** |
+| Acknowledgement during the changes, p99, ms | 1,137, 975, 1,093 | 161, 213, 261 | 100 | **missed** |
+| Point read during the changes, p99, ms | 109, 85, 92 | 82, 91, 77 | | |
+| Steady CPU, cores | 16.9, 15.1, 14.5 | 8.0, 7.9, 7.6 | 6 | **missed** |
+| Peak disk, GiB | 15, 16, 15 | 5.2, 5.5, 5.4 | 6 | reached |
+| Peak resident memory, GiB | 5.8, 5.6, 5.6 | 5.6, 5.5, 5.6 | | |
+| Migrations of over 3 s within a factor of 2 of their estimate | 5 of 6, 6 of 6, 5 of 6 | 2 of 3 in each | 9 of 10 | **missed** |
+| Bounds passed | 0, 0, 0 | 0, 0, 0 | 0 | reached |
+
+The estimate that missed is the first build's, which was three times too high. Of the steady cores, epochs take 3.3, the log 1.0 and the JIT 1.0.
+
+| `larkspur` ([each run](results/larkspur-20M-3e0d3305-and-7f23d2c5.txt)) | `3e0d3305` | `7f23d2c5` | Target | |
+|---|--:|--:|---|---|
+| The 14 changes, s | 33.4, 27.1, 20.2 | 14.1, 11.7, 10.2 | | |
+| First build, s | 17.8, 11.9, 11.1 | 7.1, 6.2, 6.5 | | |
+| Changes/s in the worst 10 s | | 58,163, 59,325, 59,400 | 57,000 | reached |
+| Lag during the changes, p99, s | 2.1, 1.8, 1.7 | 1.1, 1.0, 0.8 | 1 | **missed in one** |
+| Acknowledgement, steady, p50, ms | 46, 22, 21 | 9.7, 9.4, 9.6 | 8 | **missed** |
+| Acknowledgement during the changes, p99, ms | 342, 193, 135 | 266, 99, 70 | 100 | **missed in one** |
+| Steady CPU, cores | 18.3, 14.8, 15.3 | 7.7, 7.2, 7.6 | | |
+| Peak resident memory, GiB | 3.1, 2.7, 3.0 | 4.5, 4.7, 4.5 | | |
+| Peak disk, GiB | 3.8, 4.0, 4.1 | 3.1, 2.9, 2.8 | | |
+
+Its first pair of runs had a busy host, and the second a little. The first build's estimate was four to seven times too high.
+
+| `nexmark`, 2M rows, `--settle 10` ([each run](results/nexmark-2M-3e0d3305-and-7f23d2c5.txt)) | `3e0d3305` | `7f23d2c5` |
+|---|--:|--:|
+| The 4 changes, s | 11.6, 8.5, 8.8 | 3.5, 3.2, 3.7 |
+| First build, s | 22.1, 17.9, 17.2 | 8.0, 7.3, 7.4 |
+| Changes/s during the changes | 53,621, 56,326, 56,000 | 60,680, 60,115, 59,970 |
+| Steady CPU, cores | 17.3, 14.2, 14.4 | 12.9, 12.8, 13.4 |
+
+These are single runs on the same kind of machine, each at a somewhat earlier commit:
+
+| | | Target | |
+|---|--:|--:|---|
+| `parcels`' changes at 100M rows, 8 GB a node | 61.5 s, 0.81 times DuckDB's | 0.5 | **missed** |
+| `larkspur`'s changes at 100M rows | 15.5 s, 1.2 times | 1 | **missed** |
+| `nexmark`'s first build at 10M rows | 53 s; DuckDB was not timed | DuckDB's | |
+| `nexmark`'s worst 10 s during its changes, at 5M rows | 2,513 changes/s, probably bound by the disk | 57,000 | **missed** |
+| `parcels` at 250,000 changes/s | held for 90 s, on 17.5 cores | ten minutes | not run |
+
+The speed with state ten times the memory has not been measured.
+
+## Forty machines at `52da31d5`
+
+Forty virtual machines of 4 cores and 16 GB in three zones, one node each (`--shards 160 --memory 12g`), with three replicas and TLS. They were 2 ms apart, behind tunnels that take
+some of their cores. Their speeds differ, and the worst lost 60% of its time to neighbours. The commands are those for several machines, above: each machine loaded a fortieth, and another was the client.
+
+| `parcels`, 3 billion rows, 100,000 changes/s, `52da31d5`, [one run](results/parcels-3B-52da31d5.txt) | | Target | |
+|---|--:|--:|---|
+| The 12 changes, s | 418 | 300 | **missed** |
+| Changes 05, 06 and 11, s | 78, 58, 181 | 90 each | **missed in one** |
+| Changes/s during them | 99,214 | 99,000 | reached |
+| The lowest in 10 s | 61,250 | 95,000 | **missed** |
+| Acknowledgement during them, p50 and p99, s | 0.11, 45 | | |
+| Lag during them, p99 and worst, s | 4.6, 5.9 | 5 | **missed** |
+| Load, rows/s | 8.5M | 15M | **missed** |
+| First build, s | 350 | | |
+| Peak disk of the fullest node, GB | 15.6 | | |
+
+The totals and 985 invariants were right, and no read failed. Views' contents were not compared, and no fault was injected. The slowest machine set the pace: during the three large changes the median one was 59% busy.
+Only the earlier engine has run `larkspur` there, in 39-52 s at 60,000 changes a second.

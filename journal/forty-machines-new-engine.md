@@ -43,7 +43,7 @@ The first run broke the ten seconds, through barriers that are slow only between
 Do writers now keep their rate there, and does the target's size, 3 billion rows, fit these disks and this memory at all? It takes the same machines.
 
 ## The second run
-Commit `52da31d5`, once, with 3 billion rows and 100,000 changes a second. [The benchmarks](../docs/benchmarks.md#forty-machines) have its figures. Three times the rows, under three times the writes
+Commit `52da31d5`, once, with 3 billion rows and 100,000 changes a second. [The earlier benchmarks](earlier-benchmarks.md) have its figures. Three times the rows, under three times the writes
 that were really taken, needed 418 s against 302. It fits: the fullest disk peaked at 15.6 GB.
 
 What is left, worst first:
@@ -91,3 +91,12 @@ Then all power was cut in the middle of a revert of change 11. The cluster was h
 ## The last question
 Is the target met? That is stated for forty machines, and takes four loads of 3 billion rows, as a benchmark's traffic changes its rows: `parcels`, the same with faults, the same at 250,000 changes a second, and `larkspur`.
 Two sets of forty take two each, side by side.
+
+## The last runs
+Commits `db96b0da` and `ef506977`; [the benchmarks](../docs/benchmarks.md#forty-machines) have the figures. They took 208 core-hours, and the two runs on fifteen machines 22.
+The changes went from 418 s to 309, and the first build from 350 to 210. The machines differed, and shared scans came with the balancer, so neither's own gain is known.
+
+- **The balancer had a cost that no model showed.** A minute after the zone was lost its replicas were being copied, at 200 MB/s a machine. Leaders were then handed over, and the first epoch took 7.4 s for 87,000 writes,
+  probably as it read cold files. The loss itself had stopped epochs for 7.5 s. The benchmark gives no time for its worst lag, so either may be the 10.5 s. Leaders now move for speed only when all members are up, or all replicas ready.
+- **The first build is now estimated ten times too long.** A migration that only scans no longer raises the learnt speed, as that had made one on fifteen machines pass its bound. Nothing else has taught a new cluster by then.
+- **Change 11 went green for 24 views,** and read about 14 billion rows.
