@@ -26,6 +26,7 @@ import dev.shunt.testing.EngineRig;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -104,6 +105,22 @@ class ResumedBackfillTest {
         }
 
         assertMatchesOracle(rig, transition);
+    }
+
+    @Test
+    void theStatusCanBeAskedForWhileBackfillsEnd() {
+        Dataflow transition = transition(stored(FACTS));
+        CompletableFuture<Void> epochs = CompletableFuture.runAsync(() -> {
+            for (int round = 0; round < 2_000; round++) {
+                rig.epoch(transition, List.of(), 1);
+                rig.write(LIVE, List.of());
+            }
+        });
+
+        while (!epochs.isDone()) {
+            assertThat(rig.status().wantsEpoch()).isFalse();
+        }
+        epochs.join();
     }
 
     @Test
