@@ -5,6 +5,7 @@ import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.FatalException;
 import dev.shunt.pgwire.message.Frontend;
 import dev.shunt.pgwire.message.FrontendMessage;
+import dev.shunt.session.Arguments;
 import dev.shunt.session.Client;
 import dev.shunt.session.Prepared;
 import dev.shunt.session.Result;
@@ -159,7 +160,7 @@ final class ClientConnection implements Client {
         // The first is parsed before anything has run in any case.
         waiting.stream().skip(1).forEach(session::checkSyntax);
         while (!waiting.isEmpty()) {
-            Result result = session.execute(waiting.remove(), List.of(), waiting.isEmpty());
+            Result result = session.execute(waiting.remove(), Arguments.none(), waiting.isEmpty());
             if (result instanceof Result.Rows rows) {
                 replies.rowDescription(rows.fields(), Formats.TEXT);
             }

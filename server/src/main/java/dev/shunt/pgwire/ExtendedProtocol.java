@@ -3,17 +3,15 @@ package dev.shunt.pgwire;
 import dev.shunt.algebra.Field;
 import dev.shunt.pgwire.format.Formats;
 import dev.shunt.pgwire.format.WireType;
-import dev.shunt.pgwire.format.WireValues;
 import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.FrontendMessage;
 import dev.shunt.security.Role;
+import dev.shunt.session.Arguments;
 import dev.shunt.session.Prepared;
 import dev.shunt.session.Result;
 import dev.shunt.session.Session;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import dev.shunt.value.Zone;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -64,7 +62,7 @@ final class ExtendedProtocol {
         }
         Prepared statement = parsed.getFirst();
         session.check(statement);
-        statements.add(name, statement, declared);
+        statements.add(name, statement, new StatementParameters(session, statement, declared));
         backend.begin('1').end();
     }
 
@@ -73,7 +71,7 @@ final class ExtendedProtocol {
         PreparedStatements.Entry entry = statements.get(message.readString());
         long parameterBytes = heapPerBoundByte(entry.statement()) * message.length();
         memory.reserve(parameterBytes);
-        List<Object> parameters = parameters(message, entry.parameterTypes());
+        Arguments arguments = entry.parameters().read(message, formats(message));
         Formats resultFormats = formats(message);
         if (name.isEmpty()) {
             closePortal(name);
@@ -89,7 +87,7 @@ final class ExtendedProtocol {
                         session,
                         name,
                         entry.statement(),
-                        parameters,
+                        arguments,
                         resultFormats,
                         parameterBytes,
                         () -> portals.remove(name)));
@@ -107,8 +105,8 @@ final class ExtendedProtocol {
             return;
         }
         PreparedStatements.Entry entry = statements.get(message.readString());
+        List<WireType> types = entry.parameters().describe();
         Optional<List<Field>> fields = session.describe(entry.statement());
-        List<WireType> types = entry.parameterTypes();
         backend.begin('t').int16(types.size());
         types.forEach(type -> backend.int32(type.oid()));
         backend.end();
@@ -182,29 +180,6 @@ final class ExtendedProtocol {
         fields.ifPresentOrElse(
                 columns -> replies.rowDescription(columns, formats),
                 () -> backend.begin('n').end());
-    }
-
-    private List<Object> parameters(FrontendMessage message, List<WireType> types) {
-        Formats formats = formats(message);
-        int count = message.readCount();
-        if (count != types.size()) {
-            throw new SqlException(
-                    SqlState.PROTOCOL_VIOLATION,
-                    "bind message supplies %d parameters, but the prepared statement requires %d"
-                            .formatted(count, types.size()));
-        }
-        formats.requireFor(count);
-        Zone zone = session.settings().timeZone();
-        var values = new Object[count];
-        for (int i = 0; i < count; i++) {
-            byte[] bytes = message.readValue();
-            if (bytes != null) {
-                values[i] = formats.isBinary(i)
-                        ? WireValues.fromBinary(bytes, types.get(i))
-                        : WireValues.fromText(bytes, types.get(i), zone);
-            }
-        }
-        return Arrays.asList(values);
     }
 
     private Portal portal(String name) {

@@ -2,6 +2,7 @@ package dev.shunt.pgwire;
 
 import dev.shunt.algebra.Field;
 import dev.shunt.pgwire.format.Formats;
+import dev.shunt.session.Arguments;
 import dev.shunt.session.Prepared;
 import dev.shunt.session.Result;
 import dev.shunt.session.Session;
@@ -17,7 +18,7 @@ final class Portal implements AutoCloseable {
     private final Session session;
     private final String name;
     private final Prepared statement;
-    private final List<Object> parameters;
+    private final Arguments arguments;
     private final Formats formats;
     private final long parameterBytes;
 
@@ -33,7 +34,7 @@ final class Portal implements AutoCloseable {
             Session session,
             String name,
             Prepared statement,
-            List<Object> parameters,
+            Arguments arguments,
             Formats formats,
             long parameterBytes,
             Runnable whenClosed) {
@@ -41,7 +42,7 @@ final class Portal implements AutoCloseable {
         this.session = session;
         this.name = name;
         this.statement = statement;
-        this.parameters = parameters;
+        this.arguments = arguments;
         this.formats = formats;
         this.closer = session.openPortal(statement, () -> {
             whenClosed.run();
@@ -57,14 +58,14 @@ final class Portal implements AutoCloseable {
             Session session,
             String name,
             Prepared statement,
-            List<Object> parameters,
+            Arguments arguments,
             Formats formats,
             long parameterBytes,
             Runnable whenClosed) {
-        var portal = new Portal(session, name, statement, parameters, formats, parameterBytes, whenClosed);
+        var portal = new Portal(session, name, statement, arguments, formats, parameterBytes, whenClosed);
         if (statement.isQuery()) {
             try {
-                portal.result = session.execute(statement, parameters, false);
+                portal.result = session.execute(statement, arguments, false);
             } finally {
                 if (portal.result == null) {
                     portal.close();
@@ -129,7 +130,7 @@ final class Portal implements AutoCloseable {
         }
         spend();
         if (result == null) {
-            result = session.execute(statement, parameters, endsBatch);
+            result = session.execute(statement, arguments, endsBatch);
         }
         Runnable completion;
         if (result instanceof Result.Rows rows) {

@@ -1,15 +1,11 @@
 package dev.shunt.pgwire;
 
-import dev.shunt.pgwire.format.WireType;
 import dev.shunt.session.Prepared;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import dev.shunt.value.Type;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.stream.IntStream;
 
 /** A connection's prepared statements. The one whose name is empty is replaced freely. */
 final class PreparedStatements {
@@ -17,15 +13,13 @@ final class PreparedStatements {
     private static final long MAX_CHARACTERS = 16 << 20;
     private static final long BYTES_PER_PARAMETER = 32;
 
-    /** A statement, and the types in which its parameters travel. */
-    record Entry(Prepared statement, List<WireType> parameterTypes, long bytes) {}
+    record Entry(Prepared statement, StatementParameters parameters, long bytes) {}
 
     private final Map<String, Entry> byName = new HashMap<>();
     private long characters;
     private long keptBytes;
 
-    /** A type that the client declared is kept, as it will encode its values by that. */
-    void add(String name, Prepared statement, List<WireType> declared) {
+    void add(String name, Prepared statement, StatementParameters parameters) {
         if (byName.containsKey(name)) {
             throw new SqlException(SqlState.DUPLICATE_STATEMENT, "prepared statement \"" + name + "\" already exists");
         } else if (!name.isEmpty()
@@ -35,16 +29,10 @@ final class PreparedStatements {
                     "a connection may keep %d prepared statements, of %d characters in all"
                             .formatted(MAX_STATEMENTS, MAX_CHARACTERS));
         }
-        List<Type> inferred = statement.parameterTypes();
-        List<WireType> types = IntStream.range(0, inferred.size())
-                .mapToObj(i -> i < declared.size() && !declared.get(i).type().equals(Type.UNKNOWN)
-                        ? declared.get(i)
-                        : WireType.of(inferred.get(i)))
-                .toList();
         long bytes = statement.keptBytes()
                 + (long) Character.BYTES * name.length()
-                + (statement.isWrite() ? 0 : BYTES_PER_PARAMETER * types.size());
-        byName.put(name, new Entry(statement, types, bytes));
+                + (statement.isWrite() ? 0 : BYTES_PER_PARAMETER * parameters.count());
+        byName.put(name, new Entry(statement, parameters, bytes));
         keptBytes += bytes;
         characters += statement.length();
     }

@@ -10,12 +10,14 @@ import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.Cursors;
+import dev.shunt.session.Prepared.Execution;
 import dev.shunt.session.access.Access;
 import dev.shunt.session.copy.CopyFormatter;
 import dev.shunt.session.copy.CopyLoader;
 import dev.shunt.session.copy.RunLoader;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CopyFormat;
+import dev.shunt.session.transaction.RedefinedException;
 import dev.shunt.session.transaction.RowQueues;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.session.write.Affected;
@@ -44,8 +46,8 @@ import java.util.TreeMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.concurrent.locks.LockSupport;
-import java.util.function.BiFunction;
 import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -90,7 +92,22 @@ final class DataStatements {
     }
 
     BoundStatement bindRecent(Prepared statement) {
-        return statement.bind(catalogFor(statement), settings, access);
+        return statement.bind(
+                catalogFor(statement, catalog -> statement.bind(catalog, settings, access)), settings, access);
+    }
+
+    /** A client may encode values by the types of the parameters from now on, so those must not come from a version that has gone. */
+    void bindCurrent(Prepared statement) {
+        var _ = statement.bind(transaction.currentCatalog(), settings, access);
+    }
+
+    void checkArguments(Prepared statement, Arguments arguments) {
+        try {
+            var _ = arguments.valuesFor(statement.parameterTypes());
+        } catch (SqlException _) {
+            // They may fit a newer version than the one that it was last bound against.
+            var _ = catalogFor(statement, arguments);
+        }
     }
 
     void checkSyntax(Prepared statement) {
@@ -104,30 +121,30 @@ final class DataStatements {
         statement.checkSyntax();
     }
 
-    Result.Rows query(Prepared statement, List<Object> parameters) {
+    Result.Rows query(Prepared statement, Arguments arguments) {
         return read(
                 statement,
-                parameters,
-                (query, snapshot) -> statement
+                arguments,
+                (query, parameters, snapshot) -> statement
                         .systemQuery()
                         .map(system -> system.perform(runner.run(query, parameters, snapshot), session))
                         .orElseGet(() -> runner.run(query, parameters, snapshot, statement.plan())));
     }
 
     /** For a query that is run again only while it {@code isAlone} in its transaction. One of the system's may act, and never is. */
-    Result.Rows queryAlone(Prepared statement, List<Object> parameters, BooleanSupplier isAlone) {
+    Result.Rows queryAlone(Prepared statement, Arguments arguments, BooleanSupplier isAlone) {
         long told = client.timesTold();
         return RetriedRead.of(
-                () -> query(statement, parameters),
+                () -> query(statement, arguments),
                 () -> isAlone.getAsBoolean() && statement.systemQuery().isEmpty() && client.timesTold() == told);
     }
 
     /** With {@code analyze} it also runs the query, and says how many rows it gave in what time. */
-    List<String> explain(Prepared statement, List<Object> parameters, boolean analyze) {
+    List<String> explain(Prepared statement, Arguments arguments, boolean analyze) {
         var lines = new ArrayList<String>();
         var scanned = new AtomicReference<LongSupplier>();
         long start = System.nanoTime();
-        try (RowCursor rows = read(statement, parameters, (query, snapshot) -> {
+        try (RowCursor rows = read(statement, arguments, (query, parameters, snapshot) -> {
                     lines.addAll(runner.explain(query, parameters, snapshot));
                     long earlier = snapshot.rowsScanned();
                     scanned.set(() -> snapshot.rowsScanned() - earlier);
@@ -147,13 +164,16 @@ final class DataStatements {
         return lines;
     }
 
-    private Result.Rows read(
-            Prepared statement, List<Object> parameters, BiFunction<Relation, Snapshot, RowCursor> start) {
-        Snapshot snapshot = readable(transaction.snapshotForQuery(), statement, parameters);
+    private interface QueryStart {
+        RowCursor apply(Relation query, List<Object> values, Snapshot snapshot);
+    }
+
+    private Result.Rows read(Prepared statement, Arguments arguments, QueryStart start) {
+        Snapshot snapshot = readable(transaction.snapshotForQuery(), statement, arguments);
         boolean kept = false;
         try {
-            if (!(statement.bind(snapshot.catalog(), settings, access, parameters)
-                    instanceof BoundStatement.Query query)) {
+            Execution execution = statement.bind(snapshot.catalog(), settings, access, arguments);
+            if (!(execution.statement() instanceof BoundStatement.Query query)) {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
             Snapshot tables = admit(namesIn(query.rows()), snapshot);
@@ -161,7 +181,7 @@ final class DataStatements {
                     ? new SystemSnapshot(
                             tables, database, database.database(), access.viewerOf(snapshot.catalog()), session, runner)
                     : tables;
-            RowCursor rows = transaction.keepOpen(start.apply(query.rows(), read), snapshot);
+            RowCursor rows = transaction.keepOpen(start.apply(query.rows(), execution.parameters(), read), snapshot);
             kept = true;
             return new Result.Rows(
                     query.fields(), access.guard(rows, query, snapshot.catalog()), count -> "SELECT " + count);
@@ -172,8 +192,8 @@ final class DataStatements {
         }
     }
 
-    Result modify(Prepared statement, List<Object> parameters) {
-        Affected affected = write(statement, parameters);
+    Result modify(Prepared statement, Arguments arguments) {
+        Affected affected = write(statement, arguments);
         if (affected.fields().isPresent()) {
             // Its rows would have to wait in memory behind the earlier counts.
             transaction.countDeletions();
@@ -181,48 +201,57 @@ final class DataStatements {
         return resultOf(statement, affected);
     }
 
-    private Affected write(Prepared statement, List<Object> parameters) {
+    private Affected write(Prepared statement, Arguments arguments) {
         transaction.requireWritable();
-        Catalog catalog = catalogFor(statement);
-        BoundStatement bound = statement.bind(catalog, settings, access, parameters);
-        return new BlindWrites(transaction, catalog, parameters).attempt(bound).orElseGet(() -> {
-            transaction.countDeletions();
-            return KeyedWrites.rowsReadBy(bound, catalog, parameters)
-                    .flatMap(rows -> transaction.snapshotOf(rows, false))
-                    .map(snapshot -> {
-                        try (snapshot) {
-                            return modify(bound, parameters, snapshot);
-                        }
-                    })
-                    .orElseGet(() -> readAndModify(statement, parameters));
-        });
+        Catalog catalog = catalogFor(statement, arguments);
+        Execution execution = statement.bind(catalog, settings, access, arguments);
+        return new BlindWrites(transaction, catalog, execution.parameters())
+                .attempt(execution.statement())
+                .orElseGet(() -> {
+                    transaction.countDeletions();
+                    return KeyedWrites.rowsReadBy(execution.statement(), catalog, execution.parameters())
+                            .flatMap(rows -> transaction.snapshotOf(rows, false))
+                            .map(snapshot -> {
+                                try (snapshot) {
+                                    return modify(execution, snapshot);
+                                }
+                            })
+                            .orElseGet(() -> readAndModify(statement, arguments));
+                });
     }
 
     /** Empty, with nothing done, unless the statement edits one row and could be sent with the others that do. */
-    private Optional<RowQueues.Ended<Affected>> commitWithOthers(Prepared statement, List<Object> parameters) {
+    private Optional<RowQueues.Ended<Affected>> commitWithOthers(Prepared statement, Arguments arguments) {
         transaction.requireWritable();
         if (transaction.holdsSnapshot()) {
             return Optional.empty();
         }
-        Catalog catalog = catalogFor(statement);
+        Catalog catalog = catalogFor(statement, arguments);
         if (!KeyedWrites.editsRows(statement.bind(catalog, settings, access))) {
             return Optional.empty();
         }
-        BoundStatement bound = statement.bind(catalog, settings, access, parameters);
-        return KeyedWrites.rowsReadBy(bound, catalog, parameters)
+        Execution execution = statement.bind(catalog, settings, access, arguments);
+        return KeyedWrites.rowsReadBy(execution.statement(), catalog, execution.parameters())
                 .filter(rows -> rows.keys().size() == 1)
                 .flatMap(row -> {
                     database.confirmWriter();
                     return rowQueues.commit(row, transaction, snapshot -> {
-                        Affected affected = modify(bound, parameters, snapshot);
+                        Affected affected = modify(execution, snapshot);
                         affected.reserveToSend();
                         return affected;
                     });
                 });
     }
 
-    private RowQueues.Ended<Affected> commitAlone(Prepared statement, List<Object> parameters, boolean mustRead) {
-        Affected affected = mustRead ? readAndModify(statement, parameters) : write(statement, parameters);
+    private RowQueues.Ended<Affected> commitAlone(Prepared statement, Arguments arguments, boolean mustRead) {
+        Affected affected;
+        try {
+            affected = mustRead ? readAndModify(statement, arguments) : write(statement, arguments);
+        } catch (RedefinedException _) {
+            // Finding that out has brought the node's catalog up to date.
+            transaction.discard();
+            affected = write(statement, arguments);
+        }
         affected.reserveToSend();
         return new RowQueues.Ended<>(transaction.commit(), affected);
     }
@@ -235,13 +264,13 @@ final class DataStatements {
     }
 
     /** For a statement that is its whole transaction. The client has seen nothing of it, so it can be run again. */
-    Result modifyAndCommit(Prepared statement, List<Object> parameters) {
+    Result modifyAndCommit(Prepared statement, Arguments arguments) {
         boolean mustRead = false;
         for (int attempt = 1; ; attempt++) {
             Optional<RowQueues.Ended<Affected>> shared =
-                    mustRead ? Optional.empty() : commitWithOthers(statement, parameters);
+                    mustRead ? Optional.empty() : commitWithOthers(statement, arguments);
             RowQueues.Ended<Affected> ended =
-                    shared.isPresent() ? shared.get() : commitAlone(statement, parameters, mustRead);
+                    shared.isPresent() ? shared.get() : commitAlone(statement, arguments, mustRead);
             Optional<SqlException> refusal = ended.refusal();
             if (refusal.isEmpty()) {
                 Result result = resultOf(statement, ended.result());
@@ -279,8 +308,8 @@ final class DataStatements {
         }
     }
 
-    Result copyTo(Prepared statement, CopyFormat format, List<Object> parameters) {
-        Result.Rows result = query(statement, parameters);
+    Result copyTo(Prepared statement, CopyFormat format, Arguments arguments) {
+        Result.Rows result = query(statement, arguments);
         Zone zone = settings.timeZone();
         var formatter = new CopyFormatter(
                 format,
@@ -321,23 +350,31 @@ final class DataStatements {
                         .iterator();
     }
 
-    private Affected readAndModify(Prepared statement, List<Object> parameters) {
-        try (Snapshot snapshot = readable(transaction.snapshotForWrite(), statement, parameters)) {
-            return modify(statement.bind(snapshot.catalog(), settings, access, parameters), parameters, snapshot);
+    private Affected readAndModify(Prepared statement, Arguments arguments) {
+        try (Snapshot snapshot = readable(transaction.snapshotForWrite(), statement, arguments)) {
+            return modify(statement.bind(snapshot.catalog(), settings, access, arguments), snapshot);
         }
     }
 
-    private Affected modify(BoundStatement bound, List<Object> parameters, Snapshot snapshot) {
-        return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), parameters).run(bound);
+    private Affected modify(Execution execution, Snapshot snapshot) {
+        BoundStatement bound = execution.statement();
+        return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), execution.parameters())
+                .run(bound);
+    }
+
+    private Catalog catalogFor(Prepared statement, Arguments arguments) {
+        return catalogFor(
+                statement,
+                catalog -> statement.read(catalog, settings, access, arguments).statement());
     }
 
     /** The recent catalog if the statement fits it. If not, it may only be that a migration has just finished. */
-    private Catalog catalogFor(Prepared statement) {
+    private Catalog catalogFor(Prepared statement, Function<Catalog, BoundStatement> binder) {
         makeRoomToBind(statement);
         Catalog recent = transaction.recentCatalog();
         BoundStatement bound;
         try {
-            bound = statement.bind(recent, settings, access);
+            bound = binder.apply(recent);
         } catch (SqlException e) {
             Catalog current = transaction.currentCatalog();
             if (current.equals(recent)) {
@@ -365,14 +402,16 @@ final class DataStatements {
     }
 
     /** Gives a snapshot from which the statement can read all that it names, and closes this one unless it is that. */
-    private Snapshot readable(Snapshot latest, Prepared statement, List<Object> parameters) {
+    private Snapshot readable(Snapshot latest, Prepared statement, Arguments arguments) {
         Optional<UnfinishedLoad> load = latest.unfinishedLoad();
         if (load.isEmpty()) {
             return latest;
         }
         BoundStatement bound;
         try {
-            bound = statement.bind(latest.catalog(), settings, access, parameters);
+            bound = statement
+                    .bind(latest.catalog(), settings, access, arguments)
+                    .statement();
         } catch (RuntimeException e) {
             latest.close();
             throw e;

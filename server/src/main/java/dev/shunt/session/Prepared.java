@@ -35,6 +35,9 @@ public final class Prepared {
     private static final long BYTES_PER_CHARACTER = 8;
     private static final long BYTES_PER_STATEMENT = 512;
 
+    /** A bound statement, and the values of its parameters as that binding reads them. */
+    record Execution(BoundStatement statement, List<Object> parameters) {}
+
     private final Command command;
     private final long parsedBytes;
     private final Span text;
@@ -42,7 +45,13 @@ public final class Prepared {
     private final Optional<SystemQuery> systemQuery;
 
     private final KeptPlan plan = new KeptPlan();
+
+    /** The types of the parameters as the client has fixed them, and UNKNOWN where it has not. */
+    private List<Type> givenTypes;
+
+    /** The same, completed by the last binding. Another catalog may complete them differently. */
     private List<Type> parameterTypes;
+
     private Catalog boundAgainst;
     private Typing boundIn;
     private SearchPath boundBy;
@@ -61,6 +70,7 @@ public final class Prepared {
         this.systemQuery = command instanceof Command.Data && !(command instanceof Command.Modify)
                 ? SystemQuery.of(sql().text())
                 : Optional.empty();
+        this.givenTypes = parameterTypes;
         this.parameterTypes = parameterTypes;
     }
 
@@ -163,7 +173,7 @@ public final class Prepared {
         Typing typing = typingIn(settings.timeZone(), path);
         if (!catalog.equals(boundAgainst) || !typing.equals(boundIn) || !path.equals(boundBy)) {
             keep(
-                    bindBy((sql, schema) -> Binder.bind(sql, path.over(schema), typing, parameterTypes), catalog),
+                    bindBy((sql, schema) -> Binder.bind(sql, path.over(schema), typing, givenTypes), catalog),
                     catalog,
                     typing,
                     path);
@@ -202,24 +212,42 @@ public final class Prepared {
         return new Typing(zone, keepsLiterals ? boundIn.literalZone() : zone);
     }
 
-    /** Binds it for running with these values. */
-    BoundStatement bind(Catalog catalog, Settings settings, Access access, List<Object> values) {
+    /** Binds it, and reads the arguments as that binding needs them. It promises nothing, so another catalog can be tried next. */
+    Execution read(Catalog catalog, Settings settings, Access access, Arguments arguments) {
+        give(arguments.types());
         BoundStatement general = bind(catalog, settings, access);
-        if (values.size() < parameterTypes.size()) {
+        if (arguments.types().size() < parameterTypes.size()) {
             throw new SqlException(SqlState.UNDEFINED_PARAMETER, "there is no parameter $" + parameterTypes.size());
         }
+        return new Execution(general, arguments.valuesFor(parameterTypes));
+    }
+
+    /** The binding stands if each type is either as it was given before, or is what was inferred anyway. */
+    private void give(List<Type> types) {
+        for (int i = 0; i < types.size(); i++) {
+            Type before = i < givenTypes.size() ? givenTypes.get(i) : Type.UNKNOWN;
+            if (!types.get(i).equals(before) && !types.get(i).equals(parameterTypes.get(i))) {
+                boundAgainst = null;
+            }
+        }
+        givenTypes = types;
+    }
+
+    /** Binds it for running with these arguments. */
+    Execution bind(Catalog catalog, Settings settings, Access access, Arguments arguments) {
+        Execution general = read(catalog, settings, access, arguments);
         // A write may be bound again, against a newer version, before the client hears of its columns.
         if (!isWrite() || promisedFields != null) {
-            promise(general);
+            promise(general.statement);
         }
-        return general.needsValues()
-                ? access.authorize(
-                        bindBy(
-                                (sql, schema) ->
-                                        Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, values),
-                                catalog),
-                        catalog)
-                : general;
+        if (!general.statement.needsValues()) {
+            return general;
+        }
+        BoundStatement withValues = bindBy(
+                (sql, schema) ->
+                        Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, general.parameters),
+                catalog);
+        return new Execution(access.authorize(withValues, catalog), general.parameters);
     }
 
     /** The statement's columns, if it gives rows. They must be the same each time that they are asked for. */

@@ -107,12 +107,29 @@ public final class Session implements AutoCloseable {
         return settings;
     }
 
-    /** Finds the errors that do not depend on rows, and settles the types of the parameters. */
+    /** Finds the errors that do not depend on rows, and how many parameters there are. */
     public void check(Prepared statement) {
         admit(statement);
         if (statement.command() instanceof Command.Data) {
             data.bindRecent(statement);
         }
+    }
+
+    /** Throws if an argument is no value of its parameter's type. */
+    public void check(Prepared statement, Arguments arguments) {
+        admit(statement);
+        if (statement.command() instanceof Command.Data) {
+            data.checkArguments(statement, arguments);
+        }
+    }
+
+    /** As the live version infers them, which takes a round trip. */
+    public List<Type> parameterTypesOf(Prepared statement) {
+        admit(statement);
+        if (statement.command() instanceof Command.Data) {
+            data.bindCurrent(statement);
+        }
+        return statement.parameterTypes();
     }
 
     /** A text of several statements runs none if one of them has a syntax error. */
@@ -160,24 +177,25 @@ public final class Session implements AutoCloseable {
     }
 
     /** A write that is a transaction by itself, as it {@code endsBatch}, is committed here, and retried if need be. */
-    public Result execute(Prepared statement, List<Object> parameters, boolean endsBatch) {
+    public Result execute(Prepared statement, Arguments arguments, boolean endsBatch) {
         admit(statement);
         statementsSinceReady++;
         return switch (statement.command()) {
             case Command.Empty _ -> new Result.Empty();
             case Command.Query _ ->
-                isAlone() ? data.queryAlone(statement, parameters, this::isAlone) : data.query(statement, parameters);
+                isAlone() ? data.queryAlone(statement, arguments, this::isAlone) : data.query(statement, arguments);
             case Command.Modify _ ->
                 endsBatch && block.hasNothingPending()
-                        ? data.modifyAndCommit(statement, parameters)
-                        : data.modify(statement, parameters);
-            case Command.Subscribe subscribe -> subscriptions.execute(statement, subscribe, parameters);
+                        ? data.modifyAndCommit(statement, arguments)
+                        : data.modify(statement, arguments);
+            case Command.Subscribe subscribe ->
+                subscriptions.execute(statement, subscribe, arguments.valuesFor(statement.parameterTypes()));
             case Command.CopyFrom copy -> data.copyFrom(copy);
-            case Command.CopyTo copy -> data.copyTo(statement, copy.format(), parameters);
+            case Command.CopyTo copy -> data.copyTo(statement, copy.format(), arguments);
             case Command.Explain explain ->
                 Result.Rows.of(
                         PLAN_FIELDS,
-                        data.explain(statement, parameters, explain.analyze()).stream()
+                        data.explain(statement, arguments, explain.analyze()).stream()
                                 .map(line -> new Object[] {line})
                                 .iterator(),
                         "EXPLAIN");
@@ -187,8 +205,11 @@ public final class Session implements AutoCloseable {
                         () -> block.cursorsToDeclareIn()
                                 .declare(
                                         declare.cursor(),
-                                        statement.keptBytes() + MemoryAllowance.sizeOf(parameters.toArray()),
-                                        () -> data.query(statement, parameters)));
+                                        statement.keptBytes()
+                                                + MemoryAllowance.sizeOf(arguments
+                                                        .valuesFor(statement.parameterTypes())
+                                                        .toArray()),
+                                        () -> data.query(statement, arguments)));
             case Command.Fetch fetch -> block.cursors().fetch(fetch);
             case Command.Close(Optional<String> name) ->
                 done(
@@ -209,7 +230,11 @@ public final class Session implements AutoCloseable {
             case Command.Show show ->
                 oneRow(fieldsOf(show), show.columns().stream().map(column -> block.show(column.setting())), show.tag());
             case Command.ShowTables _ -> Result.Rows.of(TABLE_FIELDS, data.listRelations(), "SHOW");
-            case Command.Administer call -> oneRow(REPLY_FIELDS, Stream.of(administer(call, parameters)), "CALL");
+            case Command.Administer call ->
+                oneRow(
+                        REPLY_FIELDS,
+                        Stream.of(administer(call, arguments.valuesFor(statement.parameterTypes()))),
+                        "CALL");
             case Command.ChangeUser user -> done(user.tag(), () -> changeUser(user.change()));
             case Command.ShowUsers _ -> Result.Rows.of(USER_FIELDS, users.list(), "SHOW");
             case Command.ShowRoles _ -> Result.Rows.of(ROLE_FIELDS, users.listGroups(), "SHOW");
@@ -249,6 +274,8 @@ public final class Session implements AutoCloseable {
     /** The caller does all its work on a message in here. */
     public void supervise(Runnable work) {
         block.commitReported();
+        // The last statement's time may have run out while the client was idle.
+        cancellation.restart(settings.statementTimeout());
         cancellation.supervise(work);
     }
 

@@ -10,6 +10,7 @@ import dev.shunt.planner.Planner;
 import dev.shunt.planner.Refusal;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.security.Login;
+import dev.shunt.session.Arguments;
 import dev.shunt.session.Client;
 import dev.shunt.session.FakeDatabase;
 import dev.shunt.session.Prepared;
@@ -101,7 +102,7 @@ public final class SqlFuzzer implements Client {
                 new Sessions(new FakeDatabase(ServerRig.TABLES)).open(new SqlFuzzer(), new Login.Trusted(), settings)) {
             for (String script : List.of(ROWS, sql)) {
                 for (Prepared statement : Prepared.parse(script, List.of(), _ -> {})) {
-                    drain(session.execute(statement, List.of(), false));
+                    drain(session.execute(statement, Arguments.none(), false));
                 }
                 session.endBatch();
             }

@@ -34,7 +34,22 @@ public sealed interface BoundStatement {
             Optional<Returning> returning,
             List<Type> parameterTypes,
             boolean needsValues)
-            implements BoundStatement {}
+            implements BoundStatement {
+        /** Whether each of these rows is sure to get a new row id, and so can conflict with no other. */
+        public static boolean areAllNew(Relation rows, TableDefinition table) {
+            return table.hasRowId()
+                    && switch (rows) {
+                        case Relation.Values values -> values.rows().stream().allMatch(row -> isNull(row.getLast()));
+                        case Relation.Project project ->
+                            isNull(project.columns().getLast());
+                        case Relation _ -> false;
+                    };
+        }
+
+        private static boolean isNull(Expression value) {
+            return value instanceof Expression.Constant constant && constant.value() == null;
+        }
+    }
 
     /**
      * {@code rows} gives each old row followed by its new row. With FROM, an old row comes once for each match, and any

@@ -51,7 +51,8 @@ final class WriteBinder {
         Relation rows = insert.source()
                 .map(source -> newRows(source, insert.columns()))
                 .orElseGet(() -> new Relation.Values(List.of(target.defaults()), target.types()));
-        OnConflict onConflict = insert.onConflict().map(this::onConflict).orElseGet(OnConflict.Overwrite::new);
+        OnConflict onConflict =
+                insert.onConflict().map(clause -> onConflict(clause, rows)).orElseGet(OnConflict.Overwrite::new);
         return new BoundStatement.Insert(
                 target.table(),
                 rows,
@@ -136,7 +137,7 @@ final class WriteBinder {
         return positions;
     }
 
-    private OnConflict onConflict(Statement.OnConflict clause) {
+    private OnConflict onConflict(Statement.OnConflict clause, Relation rows) {
         if (!clause.key().isEmpty()
                 && !Set.copyOf(target.positions(clause.key()))
                         .equals(Set.copyOf(target.table().primaryKey()))) {
@@ -146,7 +147,7 @@ final class WriteBinder {
                     "the columns of ON CONFLICT must be those of the primary key");
         }
         if (clause.assignments().isEmpty()) {
-            return target.table().hasRowId() && clause.key().isEmpty()
+            return BoundStatement.Insert.areAllNew(rows, target.table())
                     ? new OnConflict.Overwrite()
                     : new OnConflict.DoNothing();
         }

@@ -57,22 +57,10 @@ record Need(Privilege privilege, String relation) {
         };
     }
 
-    /** Whether it would replace a row that has the same key. A row id that is left to its default is always new. */
+    /** Whether it would replace a row that has the same key. */
     static boolean mayOverwrite(BoundStatement.Insert insert) {
         return insert.onConflict() instanceof OnConflict.Overwrite
-                && !(insert.table().hasRowId() && endsInNull(insert.rows()));
-    }
-
-    private static boolean endsInNull(Relation rows) {
-        return switch (rows) {
-            case Relation.Values values -> values.rows().stream().allMatch(row -> isNull(row.getLast()));
-            case Relation.Project project -> isNull(project.columns().getLast());
-            case Relation _ -> false;
-        };
-    }
-
-    private static boolean isNull(Expression value) {
-        return value instanceof Expression.Constant constant && constant.value() == null;
+                && !BoundStatement.Insert.areAllNew(insert.rows(), insert.table());
     }
 
     private static Stream<Need> toEdit(

@@ -39,7 +39,7 @@ final class OwnWritesSnapshot implements SnapshotOver {
         for (Catalog.Writable table : tables) {
             String name = table.definition().name();
             if (!table.equals(committed.catalog().tables().get(name))) {
-                throw Transaction.redefined();
+                throw new RedefinedException();
             }
             if (ownRows.containsKey(table.store().id())) {
                 relations.put(name, aliased(relations.get(name), table.store()));

@@ -135,8 +135,15 @@ public final class Transaction {
         if (holdsSnapshot()) {
             return held().catalog();
         }
-        try (Snapshot snapshot = pinPublished()) {
+        try (Snapshot snapshot = cancellation.interruptibly(() -> database.latestSnapshot(CommitPoint.START, false))) {
             return snapshot.catalog();
+        }
+    }
+
+    /** For a result that rests on the {@link #recentCatalog}, and that no commit will check. It takes a round trip. */
+    public void requireCurrent(Catalog.Writable table) {
+        if (!table.equals(currentCatalog().tables().get(table.definition().name()))) {
+            throw new RedefinedException();
         }
     }
 
@@ -283,7 +290,7 @@ public final class Transaction {
     public void include(Catalog.Writable table) {
         Catalog.Writable earlier = tables.putIfAbsent(table.definition().name(), table);
         if (earlier != null && !earlier.equals(table)) {
-            throw redefined();
+            throw new RedefinedException();
         }
     }
 
@@ -443,7 +450,7 @@ public final class Transaction {
                 case Database.Outcome.Conflict _, Database.Outcome.Recount _ ->
                     Optional.of(new SqlException(
                             SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update"));
-                case Database.Outcome.StaleCatalog _ -> Optional.of(redefined());
+                case Database.Outcome.StaleCatalog _ -> Optional.of(new RedefinedException());
                 case Database.Outcome.LoadLost _ ->
                     Optional.of(new SqlException(
                             SqlState.SERIALIZATION_FAILURE,
@@ -503,12 +510,6 @@ public final class Transaction {
             counted.clear();
             memory.releaseAll();
         }
-    }
-
-    static SqlException redefined() {
-        return new SqlException(
-                SqlState.SERIALIZATION_FAILURE,
-                "a table was redefined while the transaction was writing to it; run it again");
     }
 
     private void releaseSnapshots() {

@@ -9,17 +9,23 @@ import dev.shunt.expression.Expression;
 import dev.shunt.session.transaction.Transaction;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.BoundStatement.OnConflict;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Runs the statements whose effect does not depend on what any table holds. */
 public final class BlindWrites {
+    /** Of SQLSTATEs: data exceptions, and violated constraints. */
+    private static final Set<String> CLASSES_OF_BAD_VALUES = Set.of("22", "23");
+
     private final Transaction transaction;
     private final Catalog catalog;
     private final List<Object> parameters;
@@ -34,13 +40,28 @@ public final class BlindWrites {
     /** Empty, with nothing written, if the statement has to read. */
     public Optional<Affected> attempt(BoundStatement statement) {
         if (statement instanceof BoundStatement.Insert insert && overwrites(insert)) {
-            return givenRows(insert.rows(), parameters).map(rows -> insert(insert, rows));
+            return unlessRedefined(
+                    insert.table(), () -> givenRows(insert.rows(), parameters).map(rows -> insert(insert, rows)));
         } else if (statement instanceof BoundStatement.Delete delete
                 && delete.returning().isEmpty()
                 && delete.rows() instanceof Relation.Filter(Relation.Scan _, Expression condition)) {
-            return NamedKeys.of(condition, delete.table(), parameters).map(keys -> delete(delete, keys));
+            return unlessRedefined(
+                    delete.table(),
+                    () -> NamedKeys.of(condition, delete.table(), parameters).map(keys -> delete(delete, keys)));
         }
         return Optional.empty();
+    }
+
+    /** A value that this catalog refuses may fit the live one, as a NULL does once NOT NULL has been dropped. */
+    private Optional<Affected> unlessRedefined(TableDefinition table, Supplier<Optional<Affected>> write) {
+        try {
+            return write.get();
+        } catch (SqlException failure) {
+            if (CLASSES_OF_BAD_VALUES.contains(failure.state().code().substring(0, 2))) {
+                transaction.requireCurrent(catalog.tables().get(table.name()));
+            }
+            throw failure;
+        }
     }
 
     static boolean overwrites(BoundStatement.Insert insert) {
@@ -89,7 +110,7 @@ public final class BlindWrites {
         var affected = new Affected(transaction, "INSERT 0", insert.returning(), parameters);
         boolean refusesRepeats = insert.onConflict() instanceof OnConflict.DoUpdate;
         var keys = new HashSet<ByteBuffer>();
-        rows.forEachOrdered(row -> {
+        rows.map(encoder::identified).forEachOrdered(row -> {
             RowChange change = encoder.upsert(row);
             if (refusesRepeats && !keys.add(ByteBuffer.wrap(change.key()))) {
                 throw ReadingWrites.affectedTwice();

@@ -51,7 +51,7 @@ public final class ReadingWrites {
         var affected = new Affected(transaction, "INSERT 0", insert.returning(), parameters);
         try (var edit = new TableEdit(transaction, snapshot, insert.table(), affected)) {
             switch (insert.onConflict()) {
-                case OnConflict.Overwrite _ -> forEach(insert.rows(), edit::overwrite);
+                case OnConflict.Overwrite _ -> forEach(insert.rows(), row -> edit.overwrite(edit.identified(row)));
                 case OnConflict.DoNothing _ ->
                     forEachWithExisting(insert.rows(), edit, (proposed, existing) -> {
                         if (existing.isEmpty() && !edit.hasTouched(proposed)) {
@@ -91,7 +91,7 @@ public final class ReadingWrites {
             Object[] both = Arrays.copyOf(existing.get(), 2 * proposed.length);
             System.arraycopy(proposed, 0, both, proposed.length, proposed.length);
             if (condition.test(both)) {
-                edit.replace(existing.get(), newRow.apply(both));
+                edit.replace(existing.get(), edit.identified(newRow.apply(both)));
             }
         };
     }
@@ -102,7 +102,7 @@ public final class ReadingWrites {
         boolean inPlace = isInPlace(update);
         try (var edit = new TableEdit(transaction, snapshot, update.table(), affected)) {
             forEach(update.rows(), both -> {
-                Object[] newRow = Arrays.copyOfRange(both, width, 2 * width);
+                Object[] newRow = edit.identified(Arrays.copyOfRange(both, width, 2 * width));
                 if (inPlace) {
                     edit.overwrite(newRow);
                 } else {
@@ -135,7 +135,7 @@ public final class ReadingWrites {
             Relation relation, TableEdit edit, BiConsumer<Object[], Optional<Object[]>> action) {
         var batch = new ArrayList<Object[]>();
         forEach(relation, row -> {
-            batch.add(row);
+            batch.add(edit.identified(row));
             if (batch.size() == TableEdit.LOOKUPS_AT_ONCE) {
                 edit.findEach(batch, action);
                 batch.clear();

@@ -49,7 +49,17 @@ public final class RowEncoder {
                 .toArray();
     }
 
-    /** A row of a table without a declared key is a new one, unless it brings its id. */
+    /** A row of a table without a declared key is a new one, and gets an id here, unless it brings its own. */
+    Object[] identified(Object[] given) {
+        if (!hasRowId || given[given.length - 1] != null) {
+            return given;
+        }
+        Object[] row = given.clone();
+        row[row.length - 1] = newRowId();
+        return row;
+    }
+
+    /** A caller that uses the row's key in any other way must have it {@link #identified} first. */
     public RowChange upsert(Object[] given) {
         StoredValues.check(given);
         return restored(given);
@@ -57,11 +67,7 @@ public final class RowEncoder {
 
     /** The same, for a row that a table has held before. */
     public RowChange restored(Object[] given) {
-        Object[] row = given;
-        if (hasRowId && given[given.length - 1] == null) {
-            row = given.clone();
-            row[row.length - 1] = newRowId();
-        }
+        Object[] row = identified(given);
         for (int column : requiredColumns) {
             if (row[column] == null) {
                 throw new SqlException(

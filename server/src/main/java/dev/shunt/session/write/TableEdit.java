@@ -45,6 +45,11 @@ final class TableEdit implements AutoCloseable {
         touched = new TouchedKeys(transaction.scratchMap());
     }
 
+    /** Comes before any other use of a row that a statement has made. */
+    Object[] identified(Object[] row) {
+        return encoder.identified(row);
+    }
+
     boolean hasTouched(Object[] row) {
         return touched.contains(encoder.key(row));
     }
