@@ -3,6 +3,7 @@ package dev.shunt.workload;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.client.GraphFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -35,7 +36,8 @@ public record Workload(List<SourceFile> graph, List<TableData> tables, List<Chan
         var changes = new ArrayList<Change>();
         try (var folders = Files.list(folder.resolve("changes"))) {
             int number = 0;
-            for (Path change : folders.sorted().toList()) {
+            for (Path change :
+                    folders.filter(path -> !GraphFolder.isHidden(path)).sorted().toList()) {
                 if (skipped.contains(++number)) {
                     continue;
                 }
@@ -83,12 +85,9 @@ public record Workload(List<SourceFile> graph, List<TableData> tables, List<Chan
 
     /** Each file is named after the one object that it defines. */
     private static void overlay(Map<String, SourceFile> files, Path folder) throws IOException {
-        try (var paths = Files.walk(folder)) {
-            for (Path path :
-                    paths.filter(file -> file.toString().endsWith(".sql")).toList()) {
-                String name = path.getFileName().toString();
-                files.put(name, new SourceFile(name, Files.readString(path)));
-            }
+        for (SourceFile file : GraphFolder.readAny(folder)) {
+            String name = Path.of(file.path()).getFileName().toString();
+            files.put(name, new SourceFile(name, file.text()));
         }
     }
 }

@@ -4,12 +4,18 @@ import dev.shunt.algebra.SourceFile;
 import java.io.IOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.SimpleFileVisitor;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.stream.Collectors;
 
 /** A graph's definitions on disk. */
@@ -30,14 +36,52 @@ public final class GraphFolder {
             throw new IOException(folder + " is not a folder");
         }
         var sources = new ArrayList<SourceFile>();
-        try (var files = Files.walk(folder, FileVisitOption.FOLLOW_LINKS)) {
-            for (Path file : files.filter(path -> isSql(path) && Files.isRegularFile(path))
-                    .sorted()
-                    .toList()) {
-                sources.add(new SourceFile(folder.relativize(file).toString(), textOf(file)));
-            }
+        for (Path file : sqlFilesBelow(folder)) {
+            sources.add(new SourceFile(folder.relativize(file).toString(), textOf(file)));
         }
         return sources;
+    }
+
+    /** Editors, git and macOS keep their own copies under names that begin with a dot, such as {@code .history/} and {@code ._t.sql}. */
+    public static boolean isHidden(Path path) {
+        return path.getFileName().toString().startsWith(".");
+    }
+
+    private static SortedSet<Path> sqlFilesBelow(Path folder) throws IOException {
+        var found = new TreeSet<Path>();
+        Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
+            @Override
+            public FileVisitResult preVisitDirectory(Path below, BasicFileAttributes attributes) {
+                return !below.equals(folder) && isHidden(below)
+                        ? FileVisitResult.SKIP_SUBTREE
+                        : FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) throws IOException {
+                if (isHidden(file)) {
+                    return FileVisitResult.CONTINUE;
+                }
+                if (attributes.isSymbolicLink()) {
+                    // Passing over it would drop whatever it defines.
+                    throw new IOException("%s is a link to %s, which does not exist. Mend the link, or delete it."
+                            .formatted(file, Files.readSymbolicLink(file)));
+                }
+                if (attributes.isRegularFile() && hasSqlExtension(file.toString())) {
+                    found.add(file);
+                }
+                return FileVisitResult.CONTINUE;
+            }
+
+            @Override
+            public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+                if (file.equals(folder) || !isHidden(file)) {
+                    throw failure;
+                }
+                return FileVisitResult.CONTINUE;
+            }
+        });
+        return found;
     }
 
     public static String textOf(Path file) throws IOException {
@@ -51,10 +95,8 @@ public final class GraphFolder {
     /** Refuses a folder that has definitions already, as what it then held would be neither graph. */
     public static void write(Path folder, List<SourceFile> sources) throws IOException {
         Path root = Files.createDirectories(folder).toAbsolutePath().normalize();
-        try (var files = Files.walk(root)) {
-            if (files.anyMatch(GraphFolder::isSql)) {
-                throw new IOException(folder + " has .sql files already. Nothing was written.");
-            }
+        if (!sqlFilesBelow(root).isEmpty()) {
+            throw new IOException(folder + " has .sql files already. Nothing was written.");
         }
         for (SourceFile source : sources) {
             // The paths are whatever some client once sent.
@@ -63,15 +105,11 @@ public final class GraphFolder {
             if (!file.startsWith(root)) {
                 throw new IOException("The path " + source.path() + " leads out of " + folder + ".");
             }
-            Files.createDirectories(file.getParent());
-            Files.writeString(file, source.text(), StandardOpenOption.CREATE_NEW);
+            // Under a hidden name it would not be read again, and the next apply would drop its definitions.
+            Path visible = root.resolve(root.relativize(file).toString().replaceAll("(^|/)\\.", "$1_."));
+            Files.createDirectories(visible.getParent());
+            Files.writeString(visible, source.text(), StandardOpenOption.CREATE_NEW);
         }
-    }
-
-    /** On other systems' disks and in archives, macOS keeps the attributes of {@code t.sql} in a file {@code ._t.sql}. */
-    private static boolean isSql(Path file) {
-        return hasSqlExtension(file.toString())
-                && !file.getFileName().toString().startsWith("._");
     }
 
     public static boolean hasSqlExtension(String path) {

@@ -30,7 +30,9 @@ record Graph(Map<String, String> statements) {
         var next = new TreeMap<>(statements);
         dropped.forEach(next::remove);
         try (var files = Files.walk(folder)) {
-            for (Path file : files.filter(f -> f.toString().endsWith(".sql")).toList()) {
+            for (Path file : files.filter(
+                            f -> f.toString().endsWith(".sql") && !("/" + folder.relativize(f)).contains("/."))
+                    .toList()) {
                 String sql = Files.readString(file);
                 var create = CREATE.matcher(withoutComments(sql));
                 if (!create.find()) throw new IOException(file + " creates no table or view");

@@ -37,7 +37,9 @@ record Workload(List<Table> tables, List<Graph> versions, List<Change> changes) 
         var versions = new ArrayList<>(List.of(Graph.empty().overlay(folder.resolve("graph"), List.of())));
         var changes = new ArrayList<Change>();
         try (var folders = Files.list(folder.resolve("changes"))) {
-            for (Path change : folders.sorted().toList()) {
+            for (Path change : folders.filter(f -> !f.getFileName().toString().startsWith("."))
+                    .sorted()
+                    .toList()) {
                 var limits = gson.fromJson(Files.readString(change.resolve("change.json")), Limits.class);
                 versions.add(versions.getLast().overlay(change, limits.drop == null ? List.of() : limits.drop));
                 changes.add(new Change(change.getFileName().toString(), limits));
