@@ -12,10 +12,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A compiled dbt project. Models and seeds become views, and sources name base tables. */
@@ -60,9 +58,15 @@ public final class DbtProject {
 
     /** The whole desired graph, given the live one. */
     public List<SourceFile> graph(List<SourceFile> live, Consumer<String> warnings) throws IOException {
-        keepSchemas(WrittenDefinition.allIn(live).stream()
-                .map(WrittenDefinition::name)
-                .collect(Collectors.toSet()));
+        var names = new RelationNames(nodes.values(), WrittenDefinition.allIn(live));
+        nodes.replaceAll((_, node) -> names.named(node));
+        ofType("model")
+                .forEach(model -> names.requireSameTables(
+                        model,
+                        model.inputs().stream()
+                                .filter(nodes::containsKey)
+                                .map(nodes::get)
+                                .toList()));
         var tables = new SourceTables(live, ofType("source"));
         requireInputs(tables);
         requireDistinctNames(tables);
@@ -150,34 +154,6 @@ public final class DbtProject {
                 }
             }
         }
-    }
-
-    /**
-     * A relation loses its schema, unless it asks to keep it, is live under it, or needs it to differ from another. A live table
-     * never moves to make room.
-     */
-    private void keepSchemas(Set<String> live) {
-        Map<String, List<ManifestNode>> byName = nodes.values().stream()
-                .filter(ManifestNode::isRelation)
-                .collect(Collectors.groupingBy(ManifestNode::name));
-        nodes.replaceAll((_, node) -> {
-            if (!node.isRelation()) {
-                return node;
-            }
-            List<ManifestNode> others = byName.get(node.name()).stream()
-                    .filter(other -> !other.qualifiedName().equals(node.qualifiedName()))
-                    .toList();
-            boolean holdsName = node.type().equals("source")
-                    && live.contains(node.name())
-                    && others.stream()
-                            .noneMatch(other -> other.type().equals("source")
-                                    && !live.contains(other.withSchema().name()));
-            return node.meta("keep_schema").asBoolean()
-                            || live.contains(node.withSchema().name())
-                            || (!others.isEmpty() && !holdsName)
-                    ? node.withSchema()
-                    : node;
-        });
     }
 
     /** Two sources may name one table. Nothing else may share a name, as relations of two databases could. */

@@ -11,6 +11,7 @@ import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.client.GraphFolder;
 import dev.shunt.sql.GraphReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -270,6 +271,38 @@ class DbtProjectTest {
         Files.writeString(project.resolve("models/marts/customers.sql"), "select 1");
 
         assertThatThrownBy(() -> DbtProject.inFolder(project)).hasMessageContainingAll("customers.sql", "dbt compile");
+    }
+
+    @Test
+    void aSecondSourceOfOneNameDoesNotTakeTheFirstFromItsTable() throws IOException {
+        ObjectNode second = source("orders")
+                .deepCopy()
+                .put("schema", "market")
+                .put("source_name", "market")
+                .put("relation_name", "\"db\".\"market\".\"raw_orders\"");
+        String live = asApplied();
+        manifest.withObject("/sources").set("source.teashop.market.raw_orders", second);
+
+        assertThatThrownBy(() -> graph(live))
+                .hasMessageContainingAll("could be the live table raw_orders", "keep_schema");
+
+        second.withObject("/config/meta").put("keep_schema", true);
+        assertThat(graph(live).tables())
+                .extracting(TableDefinition::name)
+                .contains("raw_orders", "market.raw_orders")
+                .doesNotContain("raw.raw_orders");
+    }
+
+    @Test
+    void aSourceThatComesToKeepItsSchemaDoesNotTurnModelsToAnEmptyTable() throws IOException {
+        String live = asApplied();
+        source("orders").withObject("/config/meta").put("keep_schema", true);
+
+        assertThatThrownBy(() -> graph(live)).hasMessageContaining("a new, empty table raw.raw_orders");
+    }
+
+    private String asApplied() throws IOException {
+        return GraphFolder.asOneScript(DbtProject.inFolder(project).graph(List.of(), warnings::add));
     }
 
     private ObjectNode model(String name) {
