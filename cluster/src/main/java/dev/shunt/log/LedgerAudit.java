@@ -27,6 +27,7 @@ final class LedgerAudit {
     private final Transport transport;
     private volatile Duration interval = Duration.ofSeconds(10);
     private Optional<Round> round = Optional.empty();
+    private volatile boolean inDoubt;
     private long ticks;
     private long ticksSinceMark;
 
@@ -58,6 +59,11 @@ final class LedgerAudit {
         interval = time;
     }
 
+    /** Whether some voter's ledger was found to differ from this one's, and no majority has agreed with this one since. Safe from any thread. */
+    boolean isInDoubt() {
+        return inDoubt;
+    }
+
     /** To be called at each tick. True if a majority of the voters has a ledger that this one's differs from. */
     boolean isOutvoted(RaftVoter voter) {
         VoterSet voters = voter.voterSet();
@@ -65,7 +71,7 @@ final class LedgerAudit {
                 && voter.leads()
                 && voters.all().size() > 1) {
             ticksSinceMark = 0;
-            voter.markForDigest();
+            voter.markForDigest(inDoubt);
         }
         round = voter.digest()
                 .map(own -> round.filter(current -> current.own.equals(own)).orElseGet(() -> new Round(own)));
@@ -75,7 +81,15 @@ final class LedgerAudit {
         if (++ticks % TICKS_BETWEEN_QUESTIONS == 0) {
             voters.all().forEach(node -> ask(node, round.get()));
         }
-        return judge(round.get(), voters);
+        boolean outvoted = judge(round.get(), voters);
+        reviewDoubt(round.get(), voters);
+        return outvoted;
+    }
+
+    private void reviewDoubt(Round current, VoterSet voters) {
+        Set<NodeId> agreeing = current.thoseWith(current.own);
+        agreeing.add(transport.self());
+        inDoubt = (inDoubt || current.reported) && !voters.hasMajorityIn(agreeing);
     }
 
     private void ask(NodeId node, Round current) {
@@ -105,7 +119,8 @@ final class LedgerAudit {
             } else if (!current.reported) {
                 current.reported = true;
                 LOG.error(
-                        "At entry {} the ledger of {} differs from this node's. A voter that differs from a majority will copy theirs",
+                        "At entry {} the ledger of {} differs from this node's. Until a majority agrees with one, neither serves as the coordinator."
+                                + " A voter that differs from a majority will copy theirs. If there can be none, see docs/outages.md",
                         theirs.at().index(),
                         others);
             }

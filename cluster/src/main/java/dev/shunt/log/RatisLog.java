@@ -149,12 +149,17 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     /** The entry is not copied, and must not change afterwards. */
     @Override
     public CompletableFuture<byte[]> append(byte[] entry) {
-        return member.voter().map(voter -> voter.append(entry)).orElseGet(RaftVoter::notLeading);
+        return undisputedVoter().map(voter -> voter.append(entry)).orElseGet(RaftVoter::notLeading);
     }
 
     @Override
     public CompletableFuture<Void> confirmLead(long term) {
-        return member.voter().map(voter -> voter.confirmLead(term)).orElseGet(RaftVoter::notLeading);
+        return undisputedVoter().map(voter -> voter.confirmLead(term)).orElseGet(RaftVoter::notLeading);
+    }
+
+    /** A leader whose ledger may be the wrong one only replicates, so that more voters can compare theirs. */
+    private Optional<RaftVoter> undisputedVoter() {
+        return member.voter().filter(_ -> !member.audit().isInDoubt());
     }
 
     @Override
@@ -175,7 +180,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     @Override
     public CompletableFuture<Void> changeVoters(SortedSet<NodeId> voters) {
         // Ratis takes a lock for this that it also holds while it waits for the disk.
-        return on(thread, member::voter)
+        return on(thread, this::undisputedVoter)
                 .thenComposeAsync(
                         voter -> voter.map(open -> open.changeVoters(voters)).orElseGet(RaftVoter::notLeading), thread);
     }

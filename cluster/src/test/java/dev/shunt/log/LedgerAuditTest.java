@@ -41,13 +41,15 @@ class LedgerAuditTest {
     }
 
     @Test
-    void withoutAMajorityNobodyGivesUpALedger() throws IOException {
+    void withoutAMajorityTheLeaderServesNothingAndNobodyGivesUpALedger() throws IOException {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.lead(0, 0, 1, 2);
             rig.stop(2);
             rig.ledger(1).misread(5);
             rig.writeLittle();
 
+            long term = rig.ledger(0).term();
+            assertThat(rig.log(0).confirmLead(term)).succeedsWithin(Duration.ofSeconds(10));
             compareOften(rig, 0, 1);
 
             for (int node = 0; node < 2; node++) {
@@ -56,10 +58,13 @@ class LedgerAuditTest {
                         .as("it has heard of the difference")
                         .isNotEmpty());
             }
-            rig.writeLittle();
-            eventually(() -> assertThat(rig.ledger(1).numbers()).hasSize(20).contains(-5L));
+            eventually(() -> assertThat(rig.log(0).confirmLead(term)).isCompletedExceptionally());
+            assertThat(rig.log(0).append(new byte[Long.BYTES])).isCompletedExceptionally();
+            assertThat(rig.ledger(1).numbers()).hasSize(10).contains(-5L);
+            assertThat(rig.diskOf(1).resolve("damaged")).doesNotExist();
 
             rig.start(2);
+            eventually(() -> assertThat(rig.log(0).confirmLead(term)).succeedsWithin(Duration.ofSeconds(1)));
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
             assertThat(rig.diskOf(0).resolve("damaged")).doesNotExist();

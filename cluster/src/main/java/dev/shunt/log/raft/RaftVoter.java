@@ -179,9 +179,9 @@ public final class RaftVoter implements AutoCloseable {
         return term.isPresent() ? appends.submit(term.getAsLong(), entry) : notLeading();
     }
 
-    /** On the leader, has every voter take a digest of its ledger, if anything has been applied since the last. */
-    public void markForDigest() {
-        if (machine.hasUnmarkedEntries()) {
+    /** On the leader, has every voter take a digest of its ledger, if anything has been applied since the last, or the last was disputed. */
+    public void markForDigest(boolean disputed) {
+        if (disputed || machine.hasUnmarkedEntries()) {
             var _ = append(DigestMark.entry());
         }
     }
