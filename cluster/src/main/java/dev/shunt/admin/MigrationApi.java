@@ -136,7 +136,7 @@ public interface MigrationApi {
         }
 
         public PlanReply withSinks(List<String> sinks) {
-            var all = new Notices(notices.undoes(), notices.keeps(), notices.waitsFor(), sinks);
+            var all = new Notices(notices.undoes(), notices.keeps(), notices.waitsFor(), sinks, notices.access());
             return new PlanReply(problem, liveVersion, tables, untouched, estimatedSeconds, estimate, all, unrehearsed);
         }
 

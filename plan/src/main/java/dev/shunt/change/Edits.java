@@ -8,7 +8,8 @@ import java.util.List;
  *
  * @param tracked whether each edit starts from a text that its author has seen. It is then refused if the live text is
  *     another. Otherwise it replaces whatever is live
- * @param overwrite whether the author's text wins wherever it does not go together with somebody else's change
+ * @param overwrite whether the author's text wins wherever it does not go together with somebody else's change. A revert
+ *     needs it to give back a right
  * @param ownMigrations those that the same folder started and has not seen end. What they change is no conflict
  */
 public record Edits(List<DefinitionEdit> definitions, boolean tracked, boolean overwrite, List<Long> ownMigrations) {

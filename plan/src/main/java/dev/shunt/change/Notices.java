@@ -1,6 +1,8 @@
 package dev.shunt.change;
 
+import dev.shunt.value.Since;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How a plan bears on other people's work.
@@ -9,8 +11,14 @@ import java.util.List;
  * @param keeps the definitions that stay as they are live, though the folder has another text, or none
  * @param waitsFor what it would queue behind, if it were applied now
  * @param sinks a sentence for each sink that it reaches
+ * @param access a sentence for each user or role that gains rights. It is only ever JSON, in which older releases pass over it
  */
-public record Notices(List<String> undoes, List<String> keeps, List<Blocker> waitsFor, List<String> sinks) {
+public record Notices(
+        List<String> undoes,
+        List<String> keeps,
+        List<Blocker> waitsFor,
+        List<String> sinks,
+        @Since(5) Optional<List<String>> access) {
     public static final Notices NONE = new Notices(List.of(), List.of(), List.of());
 
     public Notices {
@@ -19,6 +27,10 @@ public record Notices(List<String> undoes, List<String> keeps, List<Blocker> wai
     }
 
     public Notices(List<String> undoes, List<String> keeps, List<Blocker> waitsFor) {
-        this(undoes, keeps, waitsFor, List.of());
+        this(undoes, keeps, waitsFor, List.of(), Optional.empty());
+    }
+
+    public Notices withAccess(List<String> gains) {
+        return new Notices(undoes, keeps, waitsFor, sinks, Optional.of(gains).filter(some -> !some.isEmpty()));
     }
 }

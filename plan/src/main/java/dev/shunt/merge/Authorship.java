@@ -5,9 +5,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
 
@@ -68,8 +70,22 @@ public final class Authorship {
                 .filter(migration -> migration.editOf(edit.name()).isPresent())
                 .takeWhile(migration -> !migration.author().equals(author))
                 .filter(migration -> edit.after().isEmpty()
-                        || goesBack(edit, migration.editOf(edit.name()).orElseThrow()))
+                        || undoes(edit, migration.editOf(edit.name()).orElseThrow()))
                 .findFirst();
+    }
+
+    /** Those of the rights, which are not live, that somebody else was the last to take out of a grant. */
+    List<Right> revokedByOthers(Set<Right> rights, String author) {
+        var open = new HashSet<>(rights);
+        var revoked = new ArrayList<Right>();
+        for (PastMigration migration : newestFirst) {
+            for (Right right : open.isEmpty() ? Set.<Right>of() : Right.before(migration.edits())) {
+                if (open.remove(right) && !migration.author().equals(author)) {
+                    revoked.add(right);
+                }
+            }
+        }
+        return revoked;
     }
 
     /** The first migration made the graph, so every drop would undo it. */
@@ -92,8 +108,8 @@ public final class Authorship {
         List<String> became = wordsOf(earlier.sqlAfter());
         Map<String, Integer> theirs = gains(was, became);
         if (theirs.isEmpty()) {
-            // It only moved words, as from a - b to b - a, so counting them cannot show that it is kept.
-            return !was.equals(became);
+            // It only moved words or parentheses, as from a - b to b - a, so counting cannot show that it is kept.
+            return !withoutBlanks(earlier.sqlBefore()).equals(withoutBlanks(earlier.sqlAfter()));
         }
         Map<String, Integer> own = gains(wordsOf(edit.sqlBefore()), wordsOf(edit.sqlAfter()));
         Map<String, Integer> beyond = gains(became, wordsOf(edit.sqlAfter()));
@@ -102,15 +118,8 @@ public final class Authorship {
                         && word.getValue() * beyond.getOrDefault(word.getKey(), 0) < 0);
     }
 
-    /** Undoing, short of a new edit in the same place: {@code n > 3} does not go back from {@code n > 2} to {@code n > 1}. */
-    private static boolean goesBack(DefinitionEdit edit, DefinitionEdit earlier) {
-        Map<String, Integer> own = gains(wordsOf(edit.sqlBefore()), wordsOf(edit.sqlAfter()));
-        List<String> taken = gains(wordsOf(earlier.sqlBefore()), wordsOf(earlier.sqlAfter())).entrySet().stream()
-                .filter(word -> word.getValue() < 0)
-                .map(Map.Entry::getKey)
-                .toList();
-        return undoes(edit, earlier)
-                && (taken.isEmpty() || taken.stream().anyMatch(word -> own.getOrDefault(word, 0) > 0));
+    private static String withoutBlanks(Optional<String> sql) {
+        return sql.orElse("").replaceAll("\\s", "");
     }
 
     /** For each word whose count differs, how many more of it the second text has. */

@@ -8,6 +8,7 @@ import dev.shunt.value.SqlException;
 import java.util.List;
 import java.util.Optional;
 import java.util.StringJoiner;
+import java.util.stream.Collectors;
 
 /** Says why a merge is refused: who changed what, when, and how it differs from the author's text. */
 record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship authorship) {
@@ -46,6 +47,23 @@ record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship a
                                 + " Bring theirs into your files (shunt export shows the live text), or name the text that you"
                                 + " started from with --base. To undo them, apply with --overwrite.")
                 .toString();
+    }
+
+    String ofMissingTable(String former, String name) {
+        return ("%s is to be renamed from %s, but that table was renamed or dropped%s. So %1$s would be empty.\n\n"
+                        + "Nothing was changed. Put the table's live name into the comment (shunt export shows it), or delete the comment to get a new table.")
+                .formatted(
+                        name,
+                        former,
+                        authorship
+                                .lastToEdit(former)
+                                .map(last -> " in " + last.inWords())
+                                .orElse(""));
+    }
+
+    String ofRevoked(List<Right> rights) {
+        return "This would give back rights that somebody else has revoked:\n  %s\n\nNothing was changed. Take them out of your grants, or apply with --overwrite."
+                .formatted(rights.stream().map(Right::inWords).sorted().collect(Collectors.joining("\n  ")));
     }
 
     String ofInvalidGraph(SqlException error, List<String> suspects) {

@@ -1,10 +1,16 @@
 package dev.shunt.merge;
 
+import dev.shunt.algebra.Renaming;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.change.Edits;
 import dev.shunt.planner.Refusal;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.parse.DefinitionParser;
+import dev.shunt.sql.parse.RenamingComments;
+import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.DefinitionText;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
 import java.util.ArrayList;
@@ -14,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * A three-way merge, one whole definition at a time: the base and the folder are in the edits, and the third is the live
@@ -32,6 +39,8 @@ public final class Merge {
     private final Optional<GraphText> folder;
     private final Edits requested;
     private final Authorship authorship;
+    /** Absent for a revert, which undoes whole statements that nobody has edited since. */
+    private final Optional<GrantMerge> grants;
     /** Each starts from the live text, and changes it. */
     private final List<DefinitionEdit> edits = new ArrayList<>();
 
@@ -55,9 +64,35 @@ public final class Merge {
                 }
             }
         }
+        grants = folder.map(own -> new GrantMerge(live, own, requested.definitions()));
+        if (requested.tracked()) {
+            grants.ifPresent(this::mergeRights);
+        }
+        edits.forEach(this::requireFormerTable);
         List<DefinitionEdit> unseen = unseen();
         if (requested.spareUnseenChanges() && !unseen.isEmpty()) {
             throw new Refusal(conflicts().ofSameDefinitions(unseen));
+        }
+    }
+
+    /** Two edits of one right cannot conflict, as it is only there or not. */
+    private void mergeRights(GrantMerge merge) {
+        if (!requested.overwrite()) {
+            requireNoneRevoked(merge.revokedUnderAnotherName());
+        }
+        List<DefinitionEdit> narrowed = merge.narrowed(edits);
+        edits.clear();
+        edits.addAll(narrowed);
+        edits.stream()
+                .filter(edit -> Right.in(edit.name(), edit.sqlBefore().or(edit::sqlAfter))
+                        .findAny()
+                        .isPresent())
+                .forEach(edit -> seen.add(edit.name()));
+    }
+
+    private void requireNoneRevoked(List<Right> revoked) {
+        if (!revoked.isEmpty()) {
+            throw new Refusal(conflicts().ofRevoked(revoked));
         }
     }
 
@@ -74,8 +109,16 @@ public final class Merge {
     /** The definitions that stay as they are live, though the folder has another text, or none. */
     public List<String> kept() {
         var names = new TreeSet<String>();
-        folder.ifPresent(own -> live.editsTo(own).forEach(difference -> names.add(difference.name())));
-        edits.forEach(edit -> names.remove(edit.name()));
+        folder.ifPresent(own -> {
+            live.editsTo(own).forEach(difference -> names.add(difference.name()));
+            for (DefinitionEdit edit : edits) {
+                if (edit.sqlAfter().equals(own.sqlOf(edit.name()))) {
+                    names.remove(edit.name());
+                } else {
+                    names.add(edit.name());
+                }
+            }
+        });
         return List.copyOf(names);
     }
 
@@ -100,6 +143,9 @@ public final class Merge {
         if (!undoing.isEmpty()) {
             throw new Refusal(conflicts().ofUndoing(undoing, author));
         }
+        if (!requested.tracked() && !requested.overwrite()) {
+            grants.ifPresent(merge -> requireNoneRevoked(authorship.revokedByOthers(merge.gained(), author)));
+        }
     }
 
     /**
@@ -121,8 +167,11 @@ public final class Merge {
         if (!requested.overwrite() || folder.isEmpty() || suspects.isEmpty()) {
             throw new Refusal(conflicts().ofInvalidGraph(error, suspects));
         }
-        suspects.forEach(name ->
-                edits.add(new DefinitionEdit(name, live.get(name), folder.get().get(name))));
+        edits.removeIf(edit -> suspects.contains(edit.name()));
+        suspects.stream()
+                .filter(name -> !live.sqlOf(name).equals(folder.get().sqlOf(name)))
+                .forEach(name -> edits.add(
+                        new DefinitionEdit(name, live.get(name), folder.get().get(name))));
     }
 
     /** Goes up from the broken definition, to the first level that has some which are not the author's. */
@@ -149,10 +198,74 @@ public final class Merge {
 
     private boolean startsFromLive(DefinitionEdit edit) {
         return live.sqlOf(edit.name()).equals(edit.sqlBefore())
+                || startsFromRewordedTable(edit)
                 || authorship
                         .lastToEdit(edit.name())
                         .filter(last -> requested.ownMigrations().contains(last.id()))
                         .isPresent();
+    }
+
+    /** A table that is only reworded makes no migration, so a base may have a wording that never went live. */
+    private boolean startsFromRewordedTable(DefinitionEdit edit) {
+        boolean wasLive = authorship
+                .lastToEdit(edit.name())
+                .flatMap(last -> last.editOf(edit.name()))
+                .filter(last -> last.sqlBefore().equals(edit.sqlBefore()))
+                .isPresent();
+        if (wasLive || !live.isTable(edit.name())) {
+            return false;
+        }
+        List<TableDefinition> base = tablesOf(edit.before());
+        return !base.isEmpty() && base.equals(tablesOf(live.get(edit.name())));
+    }
+
+    private static List<TableDefinition> tablesOf(Optional<DefinitionText> text) {
+        try {
+            return new GraphReader()
+                    .read(text.stream().map(Merge::alone).toList())
+                    .tables();
+        } catch (SqlException noTable) {
+            return List.of();
+        }
+    }
+
+    private static SourceFile alone(DefinitionText text) {
+        return new SourceFile(text.path(), text.sql());
+    }
+
+    /**
+     * A "renamed from" whose table is not live is passed over, so that old files serve a new cluster too. But if the table has been
+     * here and somebody else has renamed or dropped it, the author expects its rows, and would get none.
+     */
+    private void requireFormerTable(DefinitionEdit edit) {
+        if (!createsTable(edit)) {
+            return;
+        }
+        for (Renaming renaming : renamingsIn(edit)) {
+            String former = renaming.formerName();
+            if (renaming.column().isPresent() || live.isTable(former)) {
+                continue;
+            }
+            boolean inBase = requested.definitions().stream()
+                    .anyMatch(own ->
+                            own.name().equals(former) && !tablesOf(own.before()).isEmpty());
+            boolean wentElsewhere = !requested.tracked()
+                    && folder.get().get(former).isEmpty()
+                    && authorship.lastToEdit(former).isPresent()
+                    && authorship.lastToEdit(edit.name()).isEmpty();
+            if (inBase || wentElsewhere) {
+                throw new Refusal(conflicts().ofMissingTable(former, edit.name()));
+            }
+        }
+    }
+
+    private static List<Renaming> renamingsIn(DefinitionEdit edit) {
+        return edit.sqlAfter().stream()
+                .flatMap(sql -> DefinitionParser.parse(sql).stream())
+                .flatMap(definition -> definition instanceof Definition.Table table
+                        ? RenamingComments.of(table).stream()
+                        : Stream.empty())
+                .toList();
     }
 
     private List<DefinitionEdit> unseen() {

@@ -118,7 +118,8 @@ class MergeTest {
             # Bob's condition, Ann's, and whether hers undoes his. The base has id > 100.
             id > 200            | id > 100                      | true
             id > 200            | id > 100 AND v > 0            | true
-            id > 200            | id > 300                      | false
+            id > 200            | id > 300                      | true
+            (id > 100)          | id > 300                      | true
             id > 100 + id       | id > 100 + v                  | true
             id > 100 OR v > 100 | id > 100 OR v > 7             | true
             100 > id            | id > 100 AND v > 0            | true
@@ -165,6 +166,35 @@ class MergeTest {
         applying.apply(BASE).requireNoneUndoneBut("ann");
         assertThatThrownBy(() -> applying.apply(anns.replaceAll(".*> 100;", "")).requireNoneUndoneBut("ann"))
                 .hasMessageContaining("c was created in migration 1 by bob");
+    }
+
+    @Test
+    void aTableThatAColleagueHasRenamedCannotBeRenamedFromItsOldName() {
+        String base = "CREATE TABLE t (id INT PRIMARY KEY);";
+        String bobs = base.replace(" t ", " bobs /* renamed from t */ ");
+        String anns = base.replace(" t ", " anns /* renamed from t */ ");
+        var history = new Authorship(List.of(new PastMigration(2, "bob", 0, Optional.empty(), editsOf(base, bobs))), 0);
+        for (Edits edits : List.of(
+                Edits.tracked(editsOf(base, anns)),
+                new Edits(editsOf(base, anns), true, true, List.of()),
+                Edits.untracked(editsOf("", anns)))) {
+            assertThatThrownBy(() -> new Merge(text(bobs), Optional.of(text(anns)), edits, history))
+                    .isInstanceOf(Refusal.class)
+                    .hasMessageContainingAll("migration 2 by bob", "anns would be empty");
+        }
+        var onANewCluster = new Merge(
+                text(""), Optional.of(text(anns)), Edits.untracked(editsOf("", anns)), new Authorship(List.of(), 0));
+        assertThat(resultOf(onANewCluster)).isEqualTo(anns);
+    }
+
+    @Test
+    void aWordingOfATableThatNeverWentLiveIsNoConflict() {
+        String reworded = BASE.replace("v INT", "v INTEGER /* why */");
+        String anns = reworded.replace("*/", "*/, w INT");
+        Edits edits = Edits.tracked(editsOf(reworded, anns));
+        assertThat(resultOf(merge(BASE, anns, edits))).isEqualTo(anns);
+        assertThatThrownBy(() -> merge(BASE.replace("v INT", "v BIGINT"), anns, edits))
+                .hasMessageContaining("both edited t");
     }
 
     private Merge tracked(String bobs, String anns, boolean overwrite) {

@@ -75,8 +75,14 @@ record EditedPart(List<SourceFile> old, List<SourceFile> desired, int leftOut) {
         }
 
         Set<SourceFile> needed() {
-            List<SourceFile> zones = defining.getOrDefault(Definition.TimeZone.NAME, List.of());
-            if (!unedited.containsAll(zones)) {
+            // The time zone and grants on schemas bear on views that they do not name.
+            List<SourceFile> general = definitions.keySet().stream()
+                    .filter(file -> definitionsIn(file)
+                            .anyMatch(definition -> definition.name().equals(Definition.TimeZone.NAME)
+                                    || (definition.isGrant()
+                                            && definition.inputs().isEmpty())))
+                    .toList();
+            if (!unedited.containsAll(general)) {
                 return definitions.keySet();
             }
             Set<SourceFile> needed = withNeighbours(follow(
@@ -85,7 +91,7 @@ record EditedPart(List<SourceFile> old, List<SourceFile> desired, int leftOut) {
                     new HashSet<>()));
             Stream<SourceFile> tables = definitions.keySet().stream()
                     .filter(file -> !definitionsIn(file).allMatch(WrittenDefinition::isView));
-            var _ = follow(Stream.concat(zones.stream(), tables), this::inputsOf, needed);
+            var _ = follow(Stream.concat(general.stream(), tables), this::inputsOf, needed);
             return needed;
         }
 

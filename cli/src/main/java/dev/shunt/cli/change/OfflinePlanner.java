@@ -8,6 +8,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Notices;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.impact.GraphComparison;
+import dev.shunt.merge.AccessGains;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -63,7 +64,8 @@ final class OfflinePlanner {
                             plan.untouchedOf(live) + leftOut,
                             0,
                             Optional.empty(),
-                            Notices.NONE,
+                            Notices.NONE.withAccess(
+                                    new AccessGains(live.catalog(), plan.next().catalog()).inWords()),
                             List.of()),
                     Optional.of(GraphComparison.of(live, plan)),
                     Optional.empty());

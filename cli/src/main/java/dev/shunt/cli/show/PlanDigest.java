@@ -89,6 +89,7 @@ final class PlanDigest {
             lines.add("These stay as they are live, though your files differ: " + Words.some(notices.keeps()) + ".");
         }
         lines.addAll(notices.sinks());
+        notices.access().orElse(List.of()).forEach(sentence -> lines.add("Access: " + sentence));
         notices.undoes().forEach(sentence -> lines.add("Warning: " + sentence));
         notices.waitsFor().forEach(blocker -> lines.add("It would wait for " + blocker.inWords() + "."));
         return lines;

@@ -7,6 +7,7 @@ import dev.shunt.change.Estimate;
 import dev.shunt.change.Notices;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Journal;
+import dev.shunt.merge.AccessGains;
 import dev.shunt.planner.GraphVersion;
 import java.util.List;
 import java.util.Optional;
@@ -46,7 +47,12 @@ sealed interface Admission {
                 estimate.map(Estimate::seconds).orElse(0.0),
                 estimate,
                 new Notices(
-                        planned.undoes(), planned.keeps(), blockersOf(planned, journal.lastMigration() + 1, journal)),
+                                planned.undoes(),
+                                planned.keeps(),
+                                blockersOf(planned, journal.lastMigration() + 1, journal))
+                        .withAccess(new AccessGains(
+                                        live.catalog(), planned.plan().next().catalog())
+                                .inWords()),
                 planned.unrehearsed());
     }
 

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.MigrationApi.Undo;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Phase;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.MigrationHistory.Ended;
@@ -43,8 +44,19 @@ public final class Reversals {
                 .map(earlier -> new Undo(
                         Optional.empty(),
                         past.reversed().stream().findFirst().map(PastMigration::id),
-                        new GraphText(journal.live().sources()).editsTo(new GraphText(earlier))))
+                        editsBackTo(earlier, journal)))
                 .orElseGet(() -> Undo.refused("There is no earlier version. Nothing was changed."));
+    }
+
+    /** That text has the comments of all tables' earlier renames marked as done. Those that the last swap did not edit stay as they are. */
+    private static List<DefinitionEdit> editsBackTo(List<SourceFile> earlier, Journal journal) {
+        List<SourceFile> live = journal.live().sources();
+        Set<String> edited = resultsOf(GraphText.editsBetween(
+                        live, journal.prior().orElse(journal.live()).sources()))
+                .keySet();
+        return GraphText.editsBetween(live, earlier).stream()
+                .filter(edit -> edited.contains(edit.name()))
+                .toList();
     }
 
     private static Undo ofMigration(Journal journal, long id) {
