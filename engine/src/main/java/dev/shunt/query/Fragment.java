@@ -22,13 +22,14 @@ import java.util.Optional;
  * @param steps the others, over a scan that stands for the read
  */
 record Fragment(String name, ShardRead read, Relation steps) {
-    static Optional<Fragment> of(Relation relation, Snapshot snapshot) {
+    static Optional<Fragment> of(Relation relation, Snapshot snapshot, boolean usesKeys) {
         return switch (relation) {
             case Relation.Scan scan ->
                 Optional.of(new Fragment(scan.name(), ShardRead.of(scan.name(), snapshot), scan));
-            case Relation.Filter filter -> of(filter.input(), snapshot).map(input -> input.filter(filter.condition()));
+            case Relation.Filter filter ->
+                of(filter.input(), snapshot, usesKeys).map(input -> input.filter(filter.condition(), usesKeys));
             case Relation.Project project ->
-                of(project.input(), snapshot).map(input -> input.project(project.columns()));
+                of(project.input(), snapshot, usesKeys).map(input -> input.project(project.columns()));
             case Relation _ -> Optional.empty();
         };
     }
@@ -52,7 +53,7 @@ record Fragment(String name, ShardRead read, Relation steps) {
     }
 
     /** The flow passes the rows on which a conjunct fails, so that they fail in the steps. */
-    private Fragment filter(Expression condition) {
+    private Fragment filter(Expression condition, boolean usesKeys) {
         if (!(steps instanceof Relation.Scan)) {
             return new Fragment(name, read, new Relation.Filter(steps, condition));
         }
@@ -60,9 +61,15 @@ record Fragment(String name, ShardRead read, Relation steps) {
         List<Expression> risky = conjuncts.stream().filter(Facts::canFail).toList();
         ShardRead filtered = read.filter(Expressions.and(conjuncts.stream()
                 .map(conjunct -> risky.contains(conjunct) ? holdsOrFails(conjunct) : conjunct)
+                .map(conjunct -> usesKeys ? conjunct : hiddenFromKeys(conjunct))
                 .toList()));
         return new Fragment(
                 name, filtered, risky.isEmpty() ? steps : new Relation.Filter(steps, Expressions.and(risky)));
+    }
+
+    /** It passes the same rows, but has no form from which a prefix or a range of keys is read. */
+    private static Expression hiddenFromKeys(Expression predicate) {
+        return new Expression.Call(Function.COALESCE, List.of(predicate, Expression.FALSE), Type.BOOLEAN);
     }
 
     private static Expression holdsOrFails(Expression predicate) {

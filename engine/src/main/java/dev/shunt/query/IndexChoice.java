@@ -11,8 +11,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
-/** Chooses between a table or view and its indexes. It has no statistics, and goes by how much of each key a query uses. */
-record IndexChoice(Snapshot snapshot, boolean usesIndexes) {
+/**
+ * Chooses between a table or view and its indexes. It has no statistics, and goes by how much of each key a query uses.
+ *
+ * @param usesKeys false for a query that checks others, and so must share none of their short cuts. It reads no index, its
+ *     filters narrow no scan, and it trusts no stored order
+ */
+record IndexChoice(Snapshot snapshot, boolean usesKeys) {
     private record Fit(int fixedColumns, boolean bounded, int sortedKeys, boolean partial) {
         static final Comparator<Fit> ORDER = Comparator.comparingInt(Fit::fixedColumns)
                 .thenComparing(Fit::bounded)
@@ -30,13 +35,13 @@ record IndexChoice(Snapshot snapshot, boolean usesIndexes) {
 
     /** Empty unless the relation is a {@link Fragment}. Only the first rows in {@code order} will be read of it, unless that is empty. */
     Optional<Fragment> fragmentOf(Relation relation, List<SortKey> order) {
-        return Fragment.of(relation, snapshot)
-                .map(plain -> !usesIndexes || plain.read().isByKey() ? plain : best(plain, relation, order));
+        return Fragment.of(relation, snapshot, usesKeys)
+                .map(plain -> !usesKeys || plain.read().isByKey() ? plain : best(plain, relation, order));
     }
 
     /** The fragment as it is read from this index, or from its own table or view. */
     Optional<Fragment> fragmentFrom(String name, Relation relation) {
-        return Fragment.of(relation, snapshot)
+        return Fragment.of(relation, snapshot, usesKeys)
                 .flatMap(plain -> plain.name().equals(name)
                         ? Optional.of(plain)
                         : fromIndex(name, plain, FlatSelection.of(relation)));
@@ -47,7 +52,7 @@ record IndexChoice(Snapshot snapshot, boolean usesIndexes) {
         return selection
                 .fromIndex(
                         name, relations.get(name), relations.get(plain.name()).fields())
-                .flatMap(rewritten -> Fragment.of(rewritten, snapshot));
+                .flatMap(rewritten -> Fragment.of(rewritten, snapshot, usesKeys));
     }
 
     private Fragment best(Fragment plain, Relation relation, List<SortKey> order) {

@@ -37,15 +37,16 @@ record SplitQuery(Fragment fragment, ShardWork work, Relation finish, Optional<F
                 indexes.fragmentOf(aggregate.input(), List.of()).map(input -> of(aggregate, input));
             case Relation.Sort sort
             when sort.limit().isPresent() ->
-                indexes.fragmentOf(sort.input(), sort.order()).flatMap(input -> of(sort, input));
+                indexes.fragmentOf(sort.input(), sort.order()).flatMap(input -> of(sort, input, indexes.usesKeys()));
             case Relation _ -> Optional.empty();
         };
     }
 
     /** The first rows of all are among the first rows of each shard. */
-    private static Optional<SplitQuery> of(Relation.Sort sort, Fragment input) {
+    private static Optional<SplitQuery> of(Relation.Sort sort, Fragment input, boolean usesKeys) {
         long end = OperatorBuilder.endOf(sort);
-        ScanOrder.Served served = input.serving(sort.order()).orElse(new ScanOrder.Served(ShardWork.Order.ANY, 0));
+        ScanOrder.Served served =
+                input.serving(sort.order()).filter(_ -> usesKeys).orElse(new ScanOrder.Served(ShardWork.Order.ANY, 0));
         if (served.keys() < sort.order().size() && end > MOST_SORTED_ROWS) {
             return Optional.empty();
         }

@@ -26,8 +26,12 @@ import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.query.spill.Spill;
 import dev.shunt.query.spill.SpillSpace;
+import dev.shunt.sql.BoundStatement;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.StatementBinder;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.testing.MemorySnapshot;
+import dev.shunt.value.RowCursor;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
@@ -148,6 +152,25 @@ class VerifierTest {
                         .mapToObj(shop ->
                                 EngineRig.upsert(live.catalog().tables().get("shops"), shop, "town " + shop % 500))
                         .toList());
+    }
+
+    @Test
+    void itsQueriesLetNoFilterNarrowAScan() {
+        var table = new MemorySnapshot()
+                .put(
+                        new GraphReader()
+                                .read(List.of(new SourceFile("graph.sql", TABLES))).tables().stream()
+                                        .filter(each -> each.name().equals("shops"))
+                                        .findFirst()
+                                        .orElseThrow(),
+                        List.of(new Object[] {1L, "Ulm"}, new Object[] {2L, "Bonn"}));
+        var query = (BoundStatement.Query)
+                StatementBinder.bind("SELECT town FROM shops WHERE shop = 2", table.catalog(), List.of());
+
+        RowCursor rows = QueryRunner.spillingTo(new SpillSpace(folder)).run(query.rows(), List.of(), table);
+
+        assertThat(MemorySnapshot.text(rows)).containsExactly(List.of("Bonn"));
+        assertThat(table.prefixesAsked()).containsExactly(List.of());
     }
 
     private void rebuild() {

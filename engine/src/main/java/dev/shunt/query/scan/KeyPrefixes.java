@@ -156,7 +156,10 @@ final class KeyPrefixes {
         List<Expression> arguments = mirrored ? call.arguments().reversed() : call.arguments();
         List<Expression> candidates = arguments.subList(1, arguments.size());
         Optional<KeyPart> part = keyPartOf(arguments.getFirst());
-        if (part.isEmpty() || !candidates.stream().allMatch(Constant.class::isInstance)) {
+        if (part.isEmpty()
+                || !candidates.stream()
+                        .allMatch(candidate -> candidate instanceof Constant constant
+                                && isEncodedLike(constant, part.get().type()))) {
             return;
         }
         var values = new LinkedHashSet<Object>();
@@ -251,6 +254,17 @@ final class KeyPrefixes {
         return type.kind().integral()
                 ? scale >= 0
                 : type.kind() == Type.Kind.NUMERIC && type.scale() != Type.UNCONSTRAINED && type.scale() <= scale;
+    }
+
+    /**
+     * Whether {@link #asStored} can find the constant's place among keys of that type. The pattern in {@code code LIKE 'DE%'}
+     * cannot be placed among CHAR keys: it is a text, and its bytes start with another tag.
+     */
+    static boolean isEncodedLike(Constant constant, Type stored) {
+        Type.Kind kind = constant.type().kind();
+        return constant.value() == null
+                || kind.family() == stored.kind().family()
+                || (kind == Type.Kind.NUMERIC && stored.kind().integral());
     }
 
     /** The stored value that equals the constant, if there can be one. */

@@ -120,6 +120,7 @@ record KeyRanges(Store store) {
         Optional<Object> stored = KeyPrefixes.keyPartOf(call.argument(mirrored ? 1 : 0), store)
                 .filter(part ->
                         part.position() == position && part.type().kind().hasOrderedKeys())
+                .filter(part -> KeyPrefixes.isEncodedLike(constant, part.type()))
                 .flatMap(part -> KeyPrefixes.asStored(constant.value(), part.type()));
         if (call.function().comparison()) {
             return stored.map(value -> new Bound(mirrored ? mirror(call.function()) : call.function(), value));
