@@ -54,8 +54,10 @@ public final class ShardQuery {
         StoreRows stored = compiled.rowsOn(shard, state);
         RowCursor rows =
                 range.isPresent() ? inOrder(stored, range.get()) : reader.withinAny(stored, prefixesOn(shard, state));
-        return work.map(asked ->
-                        OperatorBuilder.partial(rows, asked.steps(), asked.sortedKeys(), MemoryAllowance.OF_PROCESS))
+        // A kept plan may count on an order which these values do not give: only a range is read in the order of its
+        // keys.
+        return work.map(asked -> OperatorBuilder.partial(
+                        rows, asked.steps(), range.isPresent() ? asked.sortedKeys() : 0, MemoryAllowance.OF_PROCESS))
                 .orElse(rows);
     }
 
