@@ -25,6 +25,9 @@ final class IntervalText {
             CalendarUnit.HOUR,
             CalendarUnit.MINUTE,
             CalendarUnit.SECOND);
+    /** Apart from spaces. PostgreSQL takes about a quarter as many. Reading a number takes time quadratic in its length. */
+    private static final int MOST_CHARACTERS = 1024;
+
     private static final String AGO = " ago";
 
     private final String text;
@@ -38,6 +41,11 @@ final class IntervalText {
     }
 
     static Interval parse(String text) {
+        if (text.chars().filter(character -> character > ' ').count() > MOST_CHARACTERS) {
+            throw new SqlException(
+                    SqlState.INVALID_DATETIME_FORMAT,
+                    "invalid input syntax for type interval: it has over " + MOST_CHARACTERS + " characters");
+        }
         try {
             return new IntervalText(text).read();
         } catch (ArithmeticException overflow) {

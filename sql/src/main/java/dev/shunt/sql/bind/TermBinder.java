@@ -17,6 +17,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
+import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.ArrayList;
 import java.util.List;
@@ -116,14 +117,14 @@ public final class TermBinder {
     }
 
     private static Expression number(String digits) {
-        if (digits.chars().allMatch(character -> character == '-' || Character.isDigit(character))
-                && !digits.substring(1).contains("-")) {
-            var whole = new BigInteger(digits);
+        var value = (BigDecimal) ValueText.parse(digits, Type.NUMERIC);
+        if (digits.chars().allMatch(character -> character == '-' || Character.isDigit(character))) {
+            BigInteger whole = value.toBigInteger();
             if (whole.bitLength() < Long.SIZE) {
                 return new Constant(whole.longValue(), whole.bitLength() < Integer.SIZE ? Type.INT : Type.BIGINT);
             }
         }
-        return new Constant(ValueText.parse(digits, Type.NUMERIC), Type.NUMERIC);
+        return new Constant(value, Type.NUMERIC);
     }
 
     private Expression parameter(Expr.Placeholder placeholder) {
