@@ -3,6 +3,7 @@ package dev.shunt.query;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.rewrite.BindParameters;
+import dev.shunt.algebra.rewrite.BreakTies;
 import dev.shunt.algebra.rewrite.PruneColumns;
 import dev.shunt.algebra.rewrite.PushDownFilters;
 import dev.shunt.database.Snapshot;
@@ -62,13 +63,14 @@ public final class QueryRunner {
         return Explainer.explain(rewritten(query, parameters), indexesIn(snapshot));
     }
 
-    /** Queries over whole tables check what is stored, so they must read just what they name. */
+    /** Queries over whole tables check what is stored, so they must read all that they name, and nothing else. */
     private IndexChoice indexesIn(Snapshot snapshot) {
         return new IndexChoice(snapshot, spill.isEmpty());
     }
 
     static Relation rewritten(Relation query, List<Object> parameters) {
-        return PruneColumns.apply(withSortColumns(PushDownFilters.apply(BindParameters.apply(query, parameters))));
+        Relation repeatable = BreakTies.apply(BindParameters.apply(query, parameters));
+        return PruneColumns.apply(withSortColumns(PushDownFilters.apply(repeatable)));
     }
 
     /** Computes the keys of a sort with a LIMIT beneath it, where an index on such an expression can give them. */

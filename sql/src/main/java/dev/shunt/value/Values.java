@@ -29,6 +29,13 @@ public final class Values {
                 : compareIntervals((Interval) left, (Interval) right);
     }
 
+    /** Of two equal values, such as 1.0 and 1.00, the one to show, whichever came first. Both may be NULL. */
+    public static Object shownOf(Object first, Object second) {
+        return first == null || first.equals(second) || ValueText.format(first).compareTo(ValueText.format(second)) <= 0
+                ? first
+                : second;
+    }
+
     /** Fails if an integer type cannot hold the value. */
     public static long fit(long value, Type.Kind kind) {
         if ((kind == Type.Kind.INT && value != (int) value) || (kind == Type.Kind.SMALLINT && value != (short) value)) {

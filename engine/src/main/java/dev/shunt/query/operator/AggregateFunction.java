@@ -95,9 +95,13 @@ final class AggregateFunction {
             case COUNT -> null;
             case SUM, AVG ->
                 exact ? ((BigDecimal) gathered).add((BigDecimal) value) : add.evaluate(new Object[] {gathered, value});
-            case MIN, BOOL_AND -> Values.compare(gathered, value) < 0 ? gathered : value;
-            case MAX, BOOL_OR -> Values.compare(gathered, value) > 0 ? gathered : value;
+            case MIN, BOOL_AND -> better(gathered, value, Values.compare(value, gathered));
+            case MAX, BOOL_OR -> better(gathered, value, Values.compare(gathered, value));
         };
+    }
+
+    private static Object better(Object first, Object second, int leadOfFirst) {
+        return leadOfFirst == 0 ? Values.shownOf(first, second) : leadOfFirst > 0 ? first : second;
     }
 
     Object result(State state) {

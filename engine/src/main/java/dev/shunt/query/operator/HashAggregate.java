@@ -6,6 +6,7 @@ import dev.shunt.engine.ScreenedRows;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.RowCursor;
+import dev.shunt.value.Values;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import java.util.ArrayList;
@@ -15,18 +16,22 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.IntStream;
 
 /** GROUP BY, DISTINCT and global aggregates. */
 public final class HashAggregate implements RowCursor {
     private static final long STATE_BYTES = 96;
     private static final int MOST_PARTIAL_GROUPS = 8192;
 
-    /** A group shows its key as the first of its rows had it. */
+    /** A group shows its key in a form that one of its rows had. Which, does not depend on their order. */
     private record Group(Object[] key, AggregateFunction.State[] states) {}
 
     private final RowCursor input;
     private final boolean global;
     private final RowFunction keys;
+    /** Those whose equal values can look different. */
+    private final int[] inexactKeys;
+
     private final AggregateFunction[] functions;
     private final MemoryAllowance.Account memory;
     private final int mostGroups;
@@ -43,6 +48,9 @@ public final class HashAggregate implements RowCursor {
         this.input = input;
         this.global = aggregate.keys().isEmpty();
         this.keys = new RowFunction(aggregate.keys());
+        this.inexactKeys = IntStream.range(0, aggregate.keys().size())
+                .filter(key -> !Facts.equalMeansSame(aggregate.keys().get(key)))
+                .toArray();
         this.functions = aggregate.calls().stream().map(AggregateFunction::new).toArray(AggregateFunction[]::new);
         this.memory = allowance.open("the groups of an aggregate");
         if (input instanceof ScreenedRows rows
@@ -100,7 +108,11 @@ public final class HashAggregate implements RowCursor {
     }
 
     private Group groupOf(Object[] key) {
-        return groups.computeIfAbsent(RowFunction.keyOf(key), _ -> newGroup(key));
+        Group group = groups.computeIfAbsent(RowFunction.keyOf(key), _ -> newGroup(key));
+        for (int column : inexactKeys) {
+            group.key()[column] = Values.shownOf(group.key()[column], key[column]);
+        }
+        return group;
     }
 
     /** Adds whole batches to the groups, with one search for each of their distinct keys. */
@@ -136,6 +148,12 @@ public final class HashAggregate implements RowCursor {
                 found[number] = groupOf(key);
             }
             int[] groupOfRow = global ? new int[size] : distinct.keyOfRow();
+            for (int column : inexactKeys) {
+                for (int row = 0; row < size; row++) {
+                    Object[] key = found[groupOfRow[row]].key();
+                    key[column] = Values.shownOf(key[column], columns[column].get(row));
+                }
+            }
             var states = new AggregateFunction.State[found.length];
             for (int i = 0; i < functions.length; i++) {
                 for (int number = 0; number < found.length; number++) {

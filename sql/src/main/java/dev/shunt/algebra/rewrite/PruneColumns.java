@@ -19,18 +19,33 @@ import dev.shunt.expression.Expressions;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.function.BiFunction;
 import java.util.stream.Stream;
 
 /** Drops every column, aggregate and rank that nothing above uses, as early as possible. */
 public final class PruneColumns {
-    private PruneColumns() {}
+    /** From an operator and those of its columns that are used above it, the columns that it must give. */
+    private final BiFunction<Relation, BitSet, BitSet> demand;
+
+    private PruneColumns(BiFunction<Relation, BitSet, BitSet> demand) {
+        this.demand = demand;
+    }
 
     public static Relation apply(Relation relation) {
-        return keep(relation, range(0, relation.types().size()));
+        return apply(relation, (_, used) -> used);
+    }
+
+    static Relation apply(Relation relation, BiFunction<Relation, BitSet, BitSet> demand) {
+        return new PruneColumns(demand).keep(relation, range(0, relation.types().size()));
     }
 
     /** The relation with exactly the wanted columns, in their old order. */
-    private static Relation keep(Relation relation, BitSet wanted) {
+    private Relation keep(Relation relation, BitSet wanted) {
+        BitSet demanded = demand.apply(relation, wanted);
+        return narrow(keepOfOperator(relation, demanded), demanded, wanted);
+    }
+
+    private Relation keepOfOperator(Relation relation, BitSet wanted) {
         return switch (relation) {
             case Scan _, Values _ -> narrow(relation, range(0, relation.types().size()), wanted);
             case Project(Relation input, List<Expression> all) -> {
@@ -66,7 +81,7 @@ public final class PruneColumns {
         };
     }
 
-    private static Relation keepOfJoin(Join join, BitSet wanted) {
+    private Relation keepOfJoin(Join join, BitSet wanted) {
         int leftWidth = join.left().types().size();
         int rightWidth = join.right().types().size();
         BitSet used = with(wanted, Stream.of(join.condition()));
@@ -76,7 +91,7 @@ public final class PruneColumns {
         return narrow(new Join(join.kind(), left, right, renumber(join.condition(), used)), given, wanted);
     }
 
-    private static Relation keepOfAggregate(Aggregate aggregate, BitSet wanted) {
+    private Relation keepOfAggregate(Aggregate aggregate, BitSet wanted) {
         int keyWidth = aggregate.keys().size();
         BitSet given = range(0, keyWidth);
         given.or(wanted);
@@ -98,7 +113,7 @@ public final class PruneColumns {
         return narrow(pruned, given, wanted);
     }
 
-    private static Relation keepOfRank(Rank rank, BitSet wanted) {
+    private Relation keepOfRank(Rank rank, BitSet wanted) {
         int inputWidth = rank.input().types().size();
         if (!wanted.get(inputWidth)) {
             return keep(rank.input(), wanted);
@@ -115,7 +130,7 @@ public final class PruneColumns {
         return narrow(pruned, given, wanted);
     }
 
-    private static Relation keepOfWindow(Relation.Window window, BitSet wanted) {
+    private Relation keepOfWindow(Relation.Window window, BitSet wanted) {
         int inputWidth = window.input().types().size();
         List<WindowCall> calls = wanted.stream()
                 .filter(column -> column >= inputWidth)
