@@ -5,6 +5,7 @@ import dev.shunt.security.UserChange;
 import dev.shunt.security.scram.ScramVerifier;
 import java.util.List;
 import java.util.Objects;
+import java.util.Set;
 
 /** Lists and changes users. */
 public interface UserApi {
@@ -16,6 +17,8 @@ public interface UserApi {
 
     Procedure<OwnPassword, Changed> CHANGE_OWN_PASSWORD =
             new Procedure<>("change_own_password", Role.NONE, OwnPassword.class, Changed.class);
+
+    Set<String> CHANGES = Set.of(CHANGE_USER.name(), CHANGE_OWN_PASSWORD.name());
 
     record UserList(List<User> users) {}
 

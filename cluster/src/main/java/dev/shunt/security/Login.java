@@ -12,6 +12,9 @@ import java.util.concurrent.ConcurrentHashMap;
 public sealed interface Login {
     String name();
 
+    /** That of the {@linkplain Users.Account account} that logged in. */
+    long since();
+
     /** Empty once the user has been dropped, or has another password. */
     Optional<Users.Account> account();
 
@@ -69,6 +72,11 @@ public sealed interface Login {
         }
 
         @Override
+        public long since() {
+            return requireAccount().since();
+        }
+
+        @Override
         public Optional<Users.Account> account() {
             return Optional.of(Users.AT_FIRST.accounts().getFirst());
         }
@@ -94,6 +102,11 @@ public sealed interface Login {
         @Override
         public String name() {
             return proved.name();
+        }
+
+        @Override
+        public long since() {
+            return proved.since();
         }
 
         @Override

@@ -29,6 +29,7 @@ import org.slf4j.LoggerFactory;
 final class ClientConnection implements Client {
     private static final Logger LOG = LoggerFactory.getLogger(ClientConnection.class);
 
+    private final Line line;
     private final Frontend frontend;
     private final Backend backend;
     private final Replies replies;
@@ -37,7 +38,7 @@ final class ClientConnection implements Client {
     private long warningsSent;
 
     ClientConnection(Line line) {
-
+        this.line = line;
         this.frontend = line.frontend();
         this.backend = line.backend();
         this.replies = new Replies(backend);
@@ -60,6 +61,11 @@ final class ClientConnection implements Client {
     @Override
     public void flush() {
         backend.flush();
+    }
+
+    @Override
+    public boolean hasGone() {
+        return line.isHungUp();
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.shunt.pgwire;
 
 import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.Frontend;
+import dev.shunt.pgwire.message.HangUpDetector;
 import dev.shunt.pgwire.message.MessageMemory;
 import dev.shunt.security.tls.Credentials;
 import java.io.IOException;
@@ -17,6 +18,7 @@ final class Line implements AutoCloseable {
     private Socket socket;
     private Frontend frontend;
     private Backend backend;
+    private HangUpDetector hangUps;
     private Optional<byte[]> certificateHash = Optional.empty();
 
     Line(Socket socket, MessageMemory memory) throws IOException {
@@ -32,6 +34,11 @@ final class Line implements AutoCloseable {
 
     Backend backend() {
         return backend;
+    }
+
+    /** From any thread, once the handshake is over. */
+    boolean isHungUp() {
+        return hangUps.isHungUp();
     }
 
     String origin() {
@@ -63,5 +70,6 @@ final class Line implements AutoCloseable {
         socket = next;
         frontend = new Frontend(next, memory);
         backend = new Backend(next.getOutputStream());
+        hangUps = new HangUpDetector(frontend, backend);
     }
 }

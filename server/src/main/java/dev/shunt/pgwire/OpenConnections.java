@@ -1,7 +1,6 @@
 package dev.shunt.pgwire;
 
 import dev.shunt.pgwire.message.FatalException;
-import dev.shunt.pgwire.message.Frontend;
 import dev.shunt.security.Login;
 import dev.shunt.security.Role;
 import dev.shunt.session.Activity;
@@ -32,7 +31,13 @@ final class OpenConnections {
     /** Most statements are over before anyone looks whether their client is still there. */
     private static final Duration UNWATCHED = Duration.ofSeconds(1);
 
-    private record Member(CancelKey key, Frontend frontend, Session session, boolean reserved) {}
+    /** How long a cancelled statement waits for its client to read on, and so to hear of that. */
+    private static final Duration BLOCKED_WHILE_CANCELLED = Duration.ofSeconds(3);
+
+    /** As long as a client may be silent in a transaction. */
+    private static final Duration BLOCKED_AT_MOST = Duration.ofMinutes(10);
+
+    private record Member(CancelKey key, Socket socket, Line line, Session session, boolean reserved) {}
 
     private final int maxSessions;
     private final SecureRandom random = new SecureRandom();
@@ -68,15 +73,15 @@ final class OpenConnections {
         }
     }
 
-    CancelKey admit(Socket socket, Frontend frontend, Session session) {
+    CancelKey admit(Socket socket, Line line, Session session) {
         // Without credentials every client is the founder, so only the command line stands out.
         boolean administers = session.login() instanceof Login.Trusted
                 ? session.settings().isCommandLine()
                 : session.login().role().equals(Optional.of(Role.ADMIN));
-        return admit(socket, frontend, session, administers);
+        return admit(socket, line, session, administers);
     }
 
-    private synchronized CancelKey admit(Socket socket, Frontend frontend, Session session, boolean administers) {
+    private synchronized CancelKey admit(Socket socket, Line line, Session session, boolean administers) {
         boolean full =
                 members.values().stream().filter(member -> !member.reserved).count() >= maxSessions;
         if (full && !(administers && makeReservedPlace())) {
@@ -85,7 +90,7 @@ final class OpenConnections {
                     "this node already has " + maxSessions + " connections; try another node");
         }
         var key = new CancelKey(session.processId(), random.nextInt());
-        members.put(socket, new Member(key, frontend, session, full));
+        members.put(socket, new Member(key, socket, line, session, full));
         return key;
     }
 
@@ -114,7 +119,11 @@ final class OpenConnections {
         Instant longAgo = Instant.now().minus(UNWATCHED);
         for (Member member : currentMembers()) {
             Activity.State state = member.session.activity().state();
-            if (state.active() && state.since().isBefore(longAgo) && member.frontend.isHungUp()) {
+            Duration patience = member.session.isCancelled() ? BLOCKED_WHILE_CANCELLED : BLOCKED_AT_MOST;
+            if (member.line.backend().blockedFor().compareTo(patience) > 0) {
+                // Nothing else ends a write to a socket, and the statement holds memory that others need.
+                expel(member.socket);
+            } else if (state.active() && state.since().isBefore(longAgo) && member.line.isHungUp()) {
                 member.session.cancel();
             }
         }

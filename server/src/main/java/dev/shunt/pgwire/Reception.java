@@ -42,7 +42,7 @@ final class Reception {
                 Optional<Handshake.Guest> guest = greet(socket, line);
                 if (guest.isPresent()) {
                     new ClientConnection(line)
-                            .serve(sessions, guest.get(), session -> roster.admit(socket, line.frontend(), session));
+                            .serve(sessions, guest.get(), session -> roster.admit(socket, line, session));
                 }
             } catch (FatalException e) {
                 new Replies(line.backend()).fatal(e.state(), e.getMessage());

@@ -14,6 +14,11 @@ public interface Client {
     /** Sends what has been given so far. */
     default void flush() {}
 
+    /** Whether it has closed the connection, and so waits for no answer. */
+    default boolean hasGone() {
+        return false;
+    }
+
     /** Grows whenever anything is sent to it, or it is given a warning. */
     long timesTold();
 

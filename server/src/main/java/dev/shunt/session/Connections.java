@@ -70,7 +70,7 @@ final class Connections {
                     .filter(each -> each.processId == otherId)
                     .findAny();
             other.ifPresent(target -> {
-                if (!target.login.name().equals(login.name())) {
+                if (!isOwn(target)) {
                     login.require(Role.ADMIN, "cancelling another user's statement");
                 }
                 target.cancellation.request();
@@ -83,10 +83,14 @@ final class Connections {
             open.remove(processId);
         }
 
+        /** Not if it is a dropped user's who had the same name. */
+        private boolean isOwn(Connection other) {
+            return other.login.name().equals(login.name()) && other.login.since() == login.since();
+        }
+
         private Backend describe(Connection other) {
             Activity.State state = other.activity.state();
-            boolean visible =
-                    other.login.name().equals(login.name()) || login.role().equals(Optional.of(Role.ADMIN));
+            boolean visible = isOwn(other) || login.role().equals(Optional.of(Role.ADMIN));
             String waiting = switch (state.status()) {
                 case IDLE -> "idle";
                 case IN_TRANSACTION -> "idle in transaction";

@@ -10,6 +10,7 @@ import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.Cursors;
+import dev.shunt.security.Requester;
 import dev.shunt.session.Prepared.Execution;
 import dev.shunt.session.access.Access;
 import dev.shunt.session.copy.CopyFormatter;
@@ -204,7 +205,7 @@ final class DataStatements {
     private Affected write(Prepared statement, Arguments arguments) {
         transaction.requireWritable();
         Catalog catalog = catalogFor(statement, arguments);
-        Execution execution = statement.bind(catalog, settings, access, arguments);
+        Execution execution = bindWrite(statement, arguments, catalog);
         return new BlindWrites(transaction, catalog, execution.parameters())
                 .attempt(execution.statement())
                 .orElseGet(() -> {
@@ -230,11 +231,12 @@ final class DataStatements {
         if (!KeyedWrites.editsRows(statement.bind(catalog, settings, access))) {
             return Optional.empty();
         }
-        Execution execution = statement.bind(catalog, settings, access, arguments);
+        Execution execution = bindWrite(statement, arguments, catalog);
         return KeyedWrites.rowsReadBy(execution.statement(), catalog, execution.parameters())
                 .filter(rows -> rows.keys().size() == 1)
                 .flatMap(row -> {
-                    database.confirmWriter();
+                    // The commit may be another connection's, which watches only its own client.
+                    Requester.current().requireWaiting();
                     return rowQueues.commit(row, transaction, snapshot -> {
                         Affected affected = modify(execution, snapshot);
                         affected.reserveToSend();
@@ -291,11 +293,11 @@ final class DataStatements {
         Catalog catalog = transaction.currentCatalog();
         String table = copy.table().in(settings.searchPath().over(catalog));
         var loader = new CopyLoader(copy, table, catalog, settings.timeZone());
-        access.require(Privilege.INSERT, table, catalog);
+        transaction.relyOn(access.use(Privilege.INSERT, table, catalog));
         // It replaces the rows whose keys it gives.
         if (!catalog.table(table).orElseThrow().hasRowId()
                 || copy.columns().stream().anyMatch(TableDefinition::isRowId)) {
-            access.require(Privilege.UPDATE, table, catalog);
+            transaction.relyOn(access.use(Privilege.UPDATE, table, catalog));
         }
 
         if (copy.binary()) {
@@ -352,8 +354,14 @@ final class DataStatements {
 
     private Affected readAndModify(Prepared statement, Arguments arguments) {
         try (Snapshot snapshot = readable(transaction.snapshotForWrite(), statement, arguments)) {
-            return modify(statement.bind(snapshot.catalog(), settings, access, arguments), snapshot);
+            return modify(bindWrite(statement, arguments, snapshot.catalog()), snapshot);
         }
+    }
+
+    private Execution bindWrite(Prepared statement, Arguments arguments, Catalog catalog) {
+        Execution execution = statement.bind(catalog, settings, access, arguments);
+        access.rightsUsedBy(execution.statement(), catalog).forEach(transaction::relyOn);
+        return execution;
     }
 
     private Affected modify(Execution execution, Snapshot snapshot) {

@@ -1,5 +1,7 @@
 package dev.shunt.session;
 
+import static dev.shunt.session.access.Access.FAILOVER_PATIENCE;
+
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MigrationApi;
@@ -8,7 +10,6 @@ import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.Requests;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
-import dev.shunt.algebra.Grant;
 import dev.shunt.database.Changelog;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
@@ -21,6 +22,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.security.Login;
+import dev.shunt.security.Requester;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
 import dev.shunt.security.Users;
@@ -29,7 +31,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.LongConsumer;
-import java.util.function.Predicate;
 
 /**
  * The database as one user may use it. Whatever serves a client holds only this, and a new method of {@link Database} does not compile
@@ -38,8 +39,6 @@ import java.util.function.Predicate;
  */
 public record GuardedDatabase(Database database, Login login) implements Database {
     static final String WRITING = "writing without a grant";
-
-    private static final Duration FAILOVER_PATIENCE = Duration.ofSeconds(12);
 
     /** The command line tries again by itself, and on other nodes. */
     private static final Duration COMMAND_PATIENCE = Duration.ofSeconds(1);
@@ -90,26 +89,26 @@ public record GuardedDatabase(Database database, Login login) implements Databas
         database.endTurn(key);
     }
 
-    /** Also for a write that goes with another connection's commit. */
-    void confirmWriter() {
+    private void confirmWriter() {
         login.requireConfirmed(Role.NONE, WRITING, FAILOVER_PATIENCE);
-        requireWriter(_ -> true);
+        requireWriter();
     }
 
-    private void requireWriter(Predicate<Grant> suffices) {
+    private void requireWriter() {
         Users.Account account = login.requireAccount();
         if (!account.role().includes(Role.WRITE)
                 && database.recentCatalog()
                         .grants()
                         .ofWriters(account.grantees())
-                        .noneMatch(suffices)) {
+                        .findAny()
+                        .isEmpty()) {
             login.require(Role.WRITE, WRITING);
         }
     }
 
     @Override
     public RowLocks rowLocks() {
-        requireWriter(_ -> true);
+        requireWriter();
         return database.rowLocks();
     }
 
@@ -137,25 +136,22 @@ public record GuardedDatabase(Database database, Login login) implements Databas
         return database.backupPart(handle);
     }
 
+    /** The transaction has just checked the very rights that its statements used, as it does for a load. */
     @Override
     public Outcome commit(Write write) {
-        confirmWriter();
-        // Its statements may have been let in long ago, or by what this node remembered in an outage.
-        write.tables()
-                .forEach(table ->
-                        requireWriter(grant -> grant.covers(table.definition().name())));
+        requireWriter();
         return database.commit(write);
     }
 
     @Override
     public Load beginLoad(LongConsumer memory) {
-        requireWriter(_ -> true);
+        requireWriter();
         return database.beginLoad(memory);
     }
 
     @Override
     public ScratchMap scratchMap(LongConsumer memory) {
-        requireWriter(_ -> true);
+        requireWriter();
         return database.scratchMap(memory);
     }
 
@@ -193,7 +189,9 @@ public record GuardedDatabase(Database database, Login login) implements Databas
                         .startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
             login.require(Role.ADMIN, "a restore's migration");
         }
-        String reply = database.administer(command, request);
+        // The console has no session that would have said who asks.
+        String reply =
+                new Requester(login, Requester.current().hasGone()).call(() -> database.administer(command, request));
         if (command.equals(UserApi.CHANGE_OWN_PASSWORD.name())) {
             proved.changedPasswordTo(
                     Json.read(request, UserApi.OwnPassword.class).verifier());

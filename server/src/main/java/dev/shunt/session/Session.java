@@ -4,9 +4,11 @@ import dev.shunt.admin.FileBackup;
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.Requests;
+import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.Field;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.security.Login;
+import dev.shunt.security.Requester;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
 import dev.shunt.session.access.Access;
@@ -23,7 +25,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
- * One connection's state, and the running of its statements. Only {@link #cancel}, {@link #login} and {@link #activity} may come from another thread.
+ * One connection's state, and the running of its statements. Only {@link #cancel}, {@link #isCancelled}, {@link #login} and {@link #activity} may come from another thread.
  *
  * <p>Statements come in batches. Those outside BEGIN and COMMIT form one transaction, which {@link #endBatch} commits.
  * After any error the caller must call {@link #countDeletions}, and then {@link #fail}.
@@ -246,7 +248,7 @@ public final class Session implements AutoCloseable {
     public void resume(Prepared statement, boolean started) {
         admit(statement);
         if (started) {
-            login().requireAccount();
+            var _ = access.confirmedAccount();
         }
     }
 
@@ -276,7 +278,7 @@ public final class Session implements AutoCloseable {
         block.commitReported();
         // The last statement's time may have run out while the client was idle.
         cancellation.restart(settings.statementTimeout());
-        cancellation.supervise(work);
+        new Requester(login(), client::hasGone).run(() -> cancellation.supervise(work));
     }
 
     /** An estimate of the heap that its cursors and savepoints hold. */
@@ -291,6 +293,11 @@ public final class Session implements AutoCloseable {
 
     public void cancel() {
         cancellation.request();
+    }
+
+    /** By a request, or by the time limit. */
+    public boolean isCancelled() {
+        return cancellation.isCancelled();
     }
 
     /** A request to cancel holds from one message and statement to the next, until this says that it is out of date. */
@@ -319,7 +326,7 @@ public final class Session implements AutoCloseable {
             }
         } else if (statement.command() instanceof Command.Data || statement.command() instanceof Command.Fetch) {
             // A transaction's snapshot and its cursors are read without asking the database again.
-            login().requireAccount();
+            var _ = access.confirmedAccount();
         }
         if (statement.command() instanceof Command.CopyFrom copy && copy.restore()) {
             database.login().require(Role.ADMIN, "a restore");
@@ -346,6 +353,7 @@ public final class Session implements AutoCloseable {
             throw new SqlException(SqlState.TRANSACTION_ACTIVE, "users cannot be changed inside a transaction block");
         }
         users.change(change);
+        block.noteChangeOfUsers();
     }
 
     private void discardAll() {
@@ -369,9 +377,13 @@ public final class Session implements AutoCloseable {
         }
 
         // The others may be committing a step, whose outcome an interrupt would leave unknown.
-        return InspectionApi.NAMES.contains(call.command())
+        String reply = InspectionApi.NAMES.contains(call.command())
                 ? cancellation.interruptibly(() -> database.administer(call.command(), request))
                 : database.administer(call.command(), request);
+        if (UserApi.CHANGES.contains(call.command())) {
+            block.noteChangeOfUsers();
+        }
+        return reply;
     }
 
     private static Result done(String tag, Runnable action) {

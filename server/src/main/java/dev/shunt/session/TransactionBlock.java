@@ -43,6 +43,8 @@ final class TransactionBlock {
     /** Whether a statement of this transaction has read or written, or been prepared to. */
     private boolean queried;
 
+    private boolean hasChangedUsers;
+
     TransactionBlock(Transaction transaction, Settings settings, Client client) {
         this.transaction = transaction;
         this.settings = settings;
@@ -122,8 +124,19 @@ final class TransactionBlock {
         transaction.commitReported();
     }
 
+    /** That took effect at once, so a later error of this transaction must not say that nothing did. */
+    void noteChangeOfUsers() {
+        hasChangedUsers = true;
+    }
+
     /** Gives the error as the client is to hear of it. */
     SqlException fail(SqlException error) {
+        SqlException reported = hasChangedUsers
+                ? new SqlException(
+                        SqlState.OUTCOME_UNKNOWN,
+                        "the earlier changes of users were made, but then: "
+                                + transaction.reportable(error).getMessage())
+                : transaction.reportable(error);
         state = state == State.EXPLICIT || state == State.FAILED ? State.FAILED : State.NONE;
         if (state == State.NONE) {
             portals.endAll();
@@ -131,7 +144,7 @@ final class TransactionBlock {
         if (savepoints.isEmpty()) {
             discard();
         }
-        return transaction.reportable(error);
+        return reported;
     }
 
     /** Ends the transaction, whatever its state. */
@@ -198,6 +211,7 @@ final class TransactionBlock {
     }
 
     private void discard() {
+        hasChangedUsers = false;
         savepoints.clear();
         cursors.closeAll();
         settings.rollBack();
@@ -245,6 +259,7 @@ final class TransactionBlock {
         if (refusal.isPresent()) {
             throw refusal.get();
         }
+        hasChangedUsers = false;
         settings.commit();
     }
 

@@ -67,6 +67,11 @@ final class RawClient implements AutoCloseable {
         return send('P', name, sql, (short) 0).send('B', name, name, (short) 0, (short) 0, (short) 0);
     }
 
+    /** Reads one byte. */
+    void awaitReply() throws IOException {
+        input.readByte();
+    }
+
     DataOutputStream output() {
         return output;
     }

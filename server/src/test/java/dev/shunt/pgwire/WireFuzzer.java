@@ -12,12 +12,14 @@ import dev.shunt.session.FakeDatabase;
 import dev.shunt.value.Type;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
+import java.io.FilterInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -119,7 +121,16 @@ public final class WireFuzzer {
         private final ByteArrayOutputStream received = new ByteArrayOutputStream();
 
         ScriptedSocket(byte[] input) {
-            sent = new ByteArrayInputStream(input);
+            sent = new FilterInputStream(new ByteArrayInputStream(input)) {
+                /** A look ahead finds the client still there, or none of its writes would be committed. */
+                @Override
+                public int read(byte[] target, int offset, int length) throws IOException {
+                    if (available() == 0 && getSoTimeout() == 1) {
+                        throw new SocketTimeoutException();
+                    }
+                    return super.read(target, offset, length);
+                }
+            };
         }
 
         @Override

@@ -1,5 +1,7 @@
 package dev.shunt.session;
 
+import dev.shunt.admin.Json;
+import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
@@ -20,6 +22,7 @@ import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.Grants;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Source;
@@ -27,6 +30,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
+import dev.shunt.security.Requester;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
@@ -102,9 +106,8 @@ public final class FakeDatabase implements Database {
     public synchronized void define(String sql) {
         var tables = new HashMap<String, Catalog.Writable>();
         var relations = new HashMap<String, Catalog.Readable>();
-        for (TableDefinition table : new GraphReader()
-                .read(List.of(new SourceFile("tables.sql", sql)))
-                .tables()) {
+        var graph = new GraphReader().read(List.of(new SourceFile("tables.sql", sql)));
+        for (TableDefinition table : graph.tables()) {
             StoreId id = storeIds.computeIfAbsent(table.name(), _ -> new StoreId(storeIds.size()));
             List<Integer> slots =
                     IntStream.rangeClosed(1, table.columns().size()).boxed().toList();
@@ -122,7 +125,7 @@ public final class FakeDatabase implements Database {
             relations.put(table.name(), readable);
             relations.put(table.name() + "_view", readable);
         }
-        catalog = new Catalog(tables, relations);
+        catalog = new Catalog(tables, relations, Grants.of(graph.grants()));
     }
 
     public synchronized void beforeCommit(Runnable action) {
@@ -336,6 +339,7 @@ public final class FakeDatabase implements Database {
     @Override
     public synchronized Outcome commit(Write write) {
         beforeCommit.run();
+        Requester.current().requireWaiting();
         if (!catalog.tables().values().containsAll(write.tables())) {
             return new Outcome.StaleCatalog();
         }
@@ -395,7 +399,7 @@ public final class FakeDatabase implements Database {
 
     @Override
     public String administer(String command, String request) {
-        return command + ":" + request;
+        return UserApi.CHANGES.contains(command) ? Json.write(new UserApi.Changed(1)) : command + ":" + request;
     }
 
     private record TreeScratchMap(NavigableMap<byte[], byte[]> entries, LongConsumer memory) implements ScratchMap {

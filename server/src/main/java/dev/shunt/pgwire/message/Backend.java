@@ -7,10 +7,12 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -34,6 +36,9 @@ public final class Backend {
     private final List<Gap> gaps = new ArrayList<>();
 
     private long flushes;
+
+    /** While a write is under way, when it last made progress. */
+    private volatile OptionalLong writingSinceNanos = OptionalLong.empty();
 
     public Backend(OutputStream output) {
         this.output = output;
@@ -154,11 +159,23 @@ public final class Backend {
         write(messages, messages.length);
     }
 
-    private void write(byte[] bytes, int length) {
+    /** From any thread: for how long the client has taken nothing of what is being sent. */
+    public Duration blockedFor() {
+        OptionalLong since = writingSinceNanos;
+        return since.isPresent() ? Duration.ofNanos(System.nanoTime() - since.getAsLong()) : Duration.ZERO;
+    }
+
+    /** From any thread. The bytes are whole messages. */
+    synchronized void write(byte[] bytes, int length) {
         try {
-            output.write(bytes, 0, length);
+            for (int sent = 0; sent < length; sent += FIRST_CAPACITY) {
+                writingSinceNanos = OptionalLong.of(System.nanoTime());
+                output.write(bytes, sent, Math.min(FIRST_CAPACITY, length - sent));
+            }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } finally {
+            writingSinceNanos = OptionalLong.empty();
         }
     }
 

@@ -15,7 +15,7 @@ import java.util.concurrent.locks.ReentrantLock;
 public final class Frontend {
     private static final int MAX_GREETING_BYTES = 10_000;
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
-    private static final int MAX_LOOK_AHEAD_BYTES = 4096;
+    private static final int MAX_LOOK_AHEAD_BYTES = 32 << 10;
     private static final char UNTYPED = '\0';
 
     private final Socket socket;
@@ -23,7 +23,7 @@ public final class Frontend {
     private final MessageMemory memory;
     private int held;
 
-    /** Held while the socket is read, which {@link #isHungUp} does from another thread. */
+    /** Held while the socket is read, which {@link #lookAhead} does from another thread. */
     private final ReentrantLock reading = new ReentrantLock();
 
     public Frontend(Socket socket, MessageMemory memory) throws IOException {
@@ -61,25 +61,36 @@ public final class Frontend {
         }
     }
 
-    /** From any thread. Looks past what the client has sent ahead, and consumes nothing. False if it is being read. */
-    public boolean isHungUp() {
+    /** What lies behind the messages that the client has sent ahead. */
+    enum Ahead {
+        NOTHING,
+        THE_END,
+        TOO_FAR,
+        /** The thread that is reading will see for itself. */
+        BEING_READ
+    }
+
+    /** From any thread. It consumes nothing, and takes a millisecond. */
+    Ahead lookAhead() {
         if (!reading.tryLock()) {
-            return false;
+            return Ahead.BEING_READ;
         }
         try {
             int patience = socket.getSoTimeout();
             socket.setSoTimeout(1);
             input.mark(MAX_LOOK_AHEAD_BYTES + 1);
             try {
-                return input.readNBytes(MAX_LOOK_AHEAD_BYTES).length < MAX_LOOK_AHEAD_BYTES;
+                return input.readNBytes(MAX_LOOK_AHEAD_BYTES).length < MAX_LOOK_AHEAD_BYTES
+                        ? Ahead.THE_END
+                        : Ahead.TOO_FAR;
             } finally {
                 input.reset();
                 socket.setSoTimeout(patience);
             }
         } catch (SocketTimeoutException _) {
-            return false;
+            return Ahead.NOTHING;
         } catch (IOException _) {
-            return true;
+            return Ahead.THE_END;
         } finally {
             reading.unlock();
         }

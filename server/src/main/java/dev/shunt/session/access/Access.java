@@ -15,6 +15,7 @@ import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Decides what one connection may do with which table or view. Nothing is allowed unless the user's role or a grant says so.
@@ -23,6 +24,8 @@ import java.util.Set;
  * live version, so that an open transaction does not keep it.
  */
 public final class Access {
+    public static final Duration FAILOVER_PATIENCE = Duration.ofSeconds(12);
+
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
 
     private final Login login;
@@ -40,10 +43,7 @@ public final class Access {
         if (account.role().includes(statement instanceof BoundStatement.Query ? Role.READ : Role.WRITE)) {
             return statement;
         }
-        // The others are system tables, which show each user only their own part.
-        Need.of(statement)
-                .filter(need -> catalog.relations().containsKey(need.relation()))
-                .forEach(need -> require(account, need, catalog));
+        needsOf(statement, catalog).forEach(need -> require(account, need, catalog));
 
         return statement instanceof BoundStatement.Insert insert
                         && Need.mayOverwrite(insert)
@@ -63,6 +63,41 @@ public final class Access {
 
     public void require(Privilege privilege, String relation, Catalog catalog) {
         require(login.requireAccount(), new Need(privilege, relation), catalog);
+    }
+
+    /** What a write that has been {@linkplain #authorize authorized} relies on. Each throws once the user has lost that right. */
+    public Stream<Runnable> rightsUsedBy(BoundStatement write, Catalog catalog) {
+        Stream<Need> toOverwrite = write instanceof BoundStatement.Insert insert && Need.mayOverwrite(insert)
+                ? Stream.of(new Need(Privilege.UPDATE, insert.table().name()))
+                : Stream.empty();
+        return Stream.concat(needsOf(write, catalog), toOverwrite).map(need -> new Right(this, need));
+    }
+
+    /** Requires the privilege, and gives it as {@link #rightsUsedBy} would. */
+    public Runnable use(Privilege privilege, String relation, Catalog catalog) {
+        require(privilege, relation, catalog);
+        return new Right(this, new Need(privilege, relation));
+    }
+
+    /** A record, so that a transaction of many statements keeps each once. */
+    private record Right(Access access, Need need) implements Runnable {
+        @Override
+        public void run() {
+            if (!access.meetsNow(access.confirmedAccount(), need)) {
+                throw access.refusal(need);
+            }
+        }
+    }
+
+    /** Never by what a node remembers from before an outage. */
+    public Users.Account confirmedAccount() {
+        login.requireConfirmed(Role.NONE, "any statement", FAILOVER_PATIENCE);
+        return login.requireAccount();
+    }
+
+    /** System tables need nothing, as they show each user only their own part. */
+    private static Stream<Need> needsOf(BoundStatement statement, Catalog catalog) {
+        return Need.of(statement).filter(need -> catalog.relations().containsKey(need.relation()));
     }
 
     /** Whether the user may change any table at all. */

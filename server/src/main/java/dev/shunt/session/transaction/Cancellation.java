@@ -55,6 +55,10 @@ public final class Cancellation {
         });
     }
 
+    public synchronized boolean isCancelled() {
+        return supervisor.cancellation().isPresent();
+    }
+
     void check() {
         supervisor.cancellation().ifPresent(error -> {
             throw error;

@@ -98,7 +98,7 @@ public final class RowQueues {
             T result;
             try (KeyedSnapshot snapshot = found.get()) {
                 result = statement.apply(snapshot);
-                List<RowChange> changes = transaction.changesInMemory().orElse(List.of());
+                List<RowChange> changes = transaction.changesToCommit().orElse(List.of());
                 if (changes.isEmpty()) {
                     return Optional.of(new Ended<>(transaction.commit(), result));
                 }
@@ -149,7 +149,7 @@ public final class RowQueues {
                     return Optional.empty();
                 }
                 result = statement.apply(round.snapshot);
-                Optional<List<RowChange>> changes = transaction.changesInMemory();
+                Optional<List<RowChange>> changes = transaction.changesToCommit();
                 if (changes.isEmpty()) {
                     transaction.discard();
                     return Optional.empty();

@@ -19,9 +19,11 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SequencedSet;
 import java.util.Set;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -50,6 +52,8 @@ public final class Transaction {
     private final Set<OpenCursor> cursors = new HashSet<>();
     /** The definitions that its rows were checked against. */
     private final Map<String, Catalog.Writable> tables = new LinkedHashMap<>();
+
+    private final SequencedSet<Runnable> rights = new LinkedHashSet<>();
 
     private final Map<StoreId, CommitPoint> lastWrites = new HashMap<>();
 
@@ -266,8 +270,12 @@ public final class Transaction {
         WriteBuffer.Mark mark = buffer.mark();
         Set<OpenCursor> earlier = Set.copyOf(cursors);
         boolean wasReadOnly = readOnly;
+        int earlierRights = rights.size();
         return () -> {
             buffer.rollBackTo(mark);
+            while (rights.size() > earlierRights) {
+                rights.removeLast();
+            }
             counted.keepBelow(buffer.size());
             List.copyOf(cursors).stream()
                     .filter(cursor -> !earlier.contains(cursor))
@@ -284,6 +292,11 @@ public final class Transaction {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "a SERIALIZABLE transaction can only read; use REPEATABLE READ to write");
         }
+    }
+
+    /** {@code right} is run before the commit, however much later that comes, and refuses it by throwing. */
+    public void relyOn(Runnable right) {
+        rights.add(right);
     }
 
     /** Must come before a statement's changes to this table. */
@@ -411,6 +424,7 @@ public final class Transaction {
     public Optional<SqlException> commit() {
         try {
             countDeletions();
+            requireRights();
         } catch (RuntimeException e) {
             discard();
             throw e;
@@ -423,9 +437,14 @@ public final class Transaction {
         return commitBy(() -> counted.commit(buffer, List.copyOf(tables.values())));
     }
 
-    /** Empty if they have become a load. */
-    Optional<List<RowChange>> changesInMemory() {
+    /** For a commit that several transactions share. Empty if they have become a load. */
+    Optional<List<RowChange>> changesToCommit() {
+        requireRights();
         return buffer.changesInMemory();
+    }
+
+    private void requireRights() {
+        rights.forEach(Runnable::run);
     }
 
     /** As {@link #commit}, where {@code sender} sees to it that the changes are sent. */
@@ -506,6 +525,7 @@ public final class Transaction {
             buffer.close();
             buffer = new WriteBuffer(database, memory::charge, LOAD_BYTES);
             tables.clear();
+            rights.clear();
             uncounted = new UncountedDeletions();
             counted.clear();
             memory.releaseAll();

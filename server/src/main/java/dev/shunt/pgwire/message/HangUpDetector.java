@@ -1,0 +1,74 @@
+package dev.shunt.pgwire.message;
+
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.LockSupport;
+
+/**
+ * Finds out whether a client has closed its connection, while its earlier messages are still being served. Behind a long pipeline the end of the
+ * stream cannot be seen. But a closed socket answers a message with a reset, and the next write then fails. Safe from any thread.
+ */
+public final class HangUpDetector {
+    /** A look takes a millisecond, which a busy connection should not pay for each commit. */
+    private static final Duration LOOK_HOLDS_FOR = Duration.ofMillis(100);
+
+    private static final Duration PROBE_HOLDS_FOR = Duration.ofMillis(400);
+    private static final Duration ROUND_TRIP = Duration.ofMillis(20);
+
+    /** A write that blocks for longer has not been reset. */
+    private static final Duration PROBE_PATIENCE = Duration.ofMillis(250);
+
+    /** The protocol allows a ParameterStatus at any time. */
+    private static final byte[] HARMLESS = Backend.encode(message ->
+            message.begin('S').string("server_encoding").string("UTF8").end());
+
+    private final Frontend frontend;
+    private final Backend backend;
+    private long presentUntilNanos = System.nanoTime();
+    private CompletableFuture<Void> probe = CompletableFuture.completedFuture(null);
+    private volatile boolean hungUp;
+
+    public HangUpDetector(Frontend frontend, Backend backend) {
+        this.frontend = frontend;
+        this.backend = backend;
+    }
+
+    public synchronized boolean isHungUp() {
+        long now = System.nanoTime();
+        if (!hungUp && now - presentUntilNanos >= 0) {
+            switch (frontend.lookAhead()) {
+                case NOTHING -> presentUntilNanos = now + LOOK_HOLDS_FOR.toNanos();
+                case THE_END -> hungUp = true;
+                case TOO_FAR -> {
+                    probe();
+                    presentUntilNanos = now + PROBE_HOLDS_FOR.toNanos();
+                }
+                case BEING_READ -> {}
+            }
+        }
+        return hungUp;
+    }
+
+    /** On another thread, as a client that is still sending may not be reading. */
+    private void probe() {
+        if (probe.isDone()) {
+            probe = CompletableFuture.runAsync(
+                    this::writeTwice, Thread.ofPlatform().daemon().name("sql-probe")::start);
+            probe.copy()
+                    .completeOnTimeout(null, PROBE_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                    .join();
+        }
+    }
+
+    private void writeTwice() {
+        try {
+            backend.write(HARMLESS, HARMLESS.length);
+            LockSupport.parkNanos(ROUND_TRIP.toNanos());
+            backend.write(HARMLESS, HARMLESS.length);
+        } catch (UncheckedIOException _) {
+            hungUp = true;
+        }
+    }
+}
