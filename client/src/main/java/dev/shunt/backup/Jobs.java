@@ -5,6 +5,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.client.AdminClient;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.text.ValidPart;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.sql.Connection;
@@ -48,7 +49,7 @@ final class Jobs {
     /** For each table, all its columns as a list for SQL. That includes the ids of rows without a key, which make loading them twice harmless. */
     static Map<String, String> columnLists(List<SourceFile> graph) {
         return new GraphReader()
-                .read(graph).tables().stream()
+                .read(ValidPart.of(graph).files()).tables().stream()
                         .filter(table -> !ClockTables.has(table.name()))
                         .collect(Collectors.toMap(
                                 TableDefinition::name,

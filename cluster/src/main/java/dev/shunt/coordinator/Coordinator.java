@@ -104,8 +104,11 @@ final class Coordinator {
         var rehearsals = new LateRehearsals(term, surroundings.planner());
         admissions = new Admissions(
                 term, surveyor, surroundings.planner(), rehearsals, generations::expect, surroundings.background());
-        migrations =
-                new Migrations(term, generations, new SpotChecks(term, surroundings.planner(), rehearsals, reader));
+        migrations = new Migrations(
+                term,
+                generations,
+                new SpotChecks(term, surroundings.planner(), rehearsals, reader),
+                surroundings.planner());
         var starter = new Starter(term);
         queue = new QueueRunner(term, admissions, starter, semantics);
         var intake = new MigrationIntake(term, admissions, starter, migrations);

@@ -215,7 +215,8 @@ final class WriteSender {
                 } catch (CompletionException failure) {
                     if (!mayHaveCommitted
                             && Futures.cause(failure) instanceof SqlException refusal
-                            && refusal.state() == SqlState.FEATURE_NOT_SUPPORTED) {
+                            && (refusal.state() == SqlState.FEATURE_NOT_SUPPORTED
+                                    || refusal.state() == SqlState.INTERNAL_ERROR)) {
                         throw refusal;
                     }
                     mayHaveCommitted |= last;

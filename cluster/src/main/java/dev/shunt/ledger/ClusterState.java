@@ -112,7 +112,7 @@ public record ClusterState(
 
     /** If the frontier has the new version's stores, reads turn to that at once. Otherwise they do with the next epoch. */
     Optional<ClusterState> swap(Step.Swap step) {
-        return journal.swap(step.migration()).map(swapped -> {
+        return journal.swap(step).map(swapped -> {
             if (published.epoch().generation() != generation.number()
                     || !journal.isReadableAt(published, step.migration(), swapped.live())
                     || published.setAside().stream()

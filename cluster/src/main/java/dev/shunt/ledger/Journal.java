@@ -19,6 +19,7 @@ import dev.shunt.planner.Rebase;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Reversal;
 import dev.shunt.protocol.Publication;
+import dev.shunt.sql.text.GraphText;
 import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
 import java.util.List;
@@ -340,12 +341,13 @@ public record Journal(
                 .orElse(this);
     }
 
-    Optional<Journal> swap(long migration) {
-        return beforeSwap(migration)
+    Optional<Journal> swap(Step.Swap step) {
+        return beforeSwap(step.migration())
+                .filter(_ -> step.text().stream().allMatch(text -> text.version() == live.number()))
                 .filter(current -> current.readyToSwap() && swapping().isEmpty())
                 .map(current -> with(current.swappedIn())
                         .withLive(
-                                versionAfter(current),
+                                versionAfter(current, step.text()),
                                 keepsDefinitions(current) ? prior : Optional.of(live),
                                 keepsDefinitions(current)
                                         ? reverted
@@ -353,12 +355,45 @@ public record Journal(
                                 firstFreeNumber));
     }
 
-    /** With nothing else going on, it is the one that was planned. */
+    /** With nothing else going on, it is the one that was planned. Otherwise its text is merged here, and may not be valid. */
     public GraphVersion versionAfter(RunningMigration current) {
-        GraphVersion planned = current.plan().next();
-        return running.size() == 1 && planned.number() == live.number() + 1
-                ? planned
+        return isAlone(current)
+                ? current.plan().next()
                 : current.rebase().swappedInto(live, storesReadBy(without(current)));
+    }
+
+    /** The version that a {@link Step.Swap} with this text makes live. */
+    public GraphVersion versionAfter(RunningMigration current, Optional<Step.MergedText> text) {
+        Rebase rebase = current.rebase();
+        return isAlone(current)
+                ? current.plan().next()
+                : rebase.swappedInto(
+                        live,
+                        storesReadBy(without(current)),
+                        files -> text.map(merged -> merged.files().applyTo(files))
+                                .orElseGet(() -> rebase.edits().isEmpty()
+                                        ? files
+                                        : new GraphText(files).asJoinedAtLevel4(rebase.edits())));
+    }
+
+    private boolean isAlone(RunningMigration current) {
+        return running.size() == 1 && current.rebase().isPlannedFrom(live);
+    }
+
+    /** It uses up a number, as a plan's entry in the log refers to the live files. */
+    Optional<Journal> mend(Step.MergedText text) {
+        if (text.version() != live.number()) {
+            return Optional.empty();
+        }
+        var mended = new GraphVersion(
+                live.number(),
+                text.files().applyTo(live.sources()),
+                live.catalog(),
+                live.dataflow(),
+                live.labels(),
+                live.views(),
+                live.retainMillis());
+        return Optional.of(withLive(mended, prior, reverted, firstFreeNumber + 1));
     }
 
     /** Undoing a rebuild, or building views again that were set aside, does not change where a revert leads. */

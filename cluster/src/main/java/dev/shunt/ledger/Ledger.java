@@ -70,7 +70,12 @@ public final class Ledger implements LogApplier {
             Map<String, DeclaredSink> sinks) {}
 
     private final Leadership leadership;
-    private volatile ClusterState state = ClusterState.EMPTY;
+    private final FailedSteps failedSteps = new FailedSteps();
+    private Optional<Savepoint> savepoint = Optional.empty();
+    private ClusterState state = ClusterState.EMPTY;
+    /** The state after the last whole entry, for those who read it without the lock. */
+    private volatile ClusterState settled = state;
+
     private Chronicle chronicle = Chronicle.EMPTY;
     private SetAsides setAside = SetAsides.NONE;
     private Optional<Step.AdoptSemantics> semantics = Optional.empty();
@@ -96,7 +101,7 @@ public final class Ledger implements LogApplier {
     }
 
     public ClusterState state() {
-        return state;
+        return settled;
     }
 
     /** The test says whether the cluster begins with an {@link Import}, which its log may not show yet. */
@@ -245,7 +250,7 @@ public final class Ledger implements LogApplier {
      * import it waits for that too, which consists of loads.
      */
     public boolean hasMigrationWaitingForLoads() {
-        Journal journal = state.journal();
+        Journal journal = settled.journal();
         return hasReached(Import.Stage.OVER)
                 && journal.queue().entries().stream()
                         .anyMatch(entry -> entry.claim().waitsForLoad(entry.request(), true)
@@ -394,21 +399,49 @@ public final class Ledger implements LogApplier {
 
     @Override
     public byte[] apply(long term, byte[] bytes) {
-        Entry entry = Entry.decode(bytes, state.journal());
+        Entry entry = Entry.decode(bytes, settled.journal());
         synchronized (this) {
-            ClusterState before = state;
-            boolean wasLoading = hasLargeLoad();
-            Verdict verdict = apply(term, entry);
-            if (verdict.applied()) {
-                reviewTwins(before, wasLoading);
-                chronicle = chronicle.after(entry, before, state);
-                publishedAtMillis = entry.step() instanceof Step.Publish step ? step.atMillis() : publishedAtMillis;
-                if (entry.step() instanceof Step.Publish || entry.step() instanceof Step.PublishInterim) {
-                    noteCommitTime();
-                }
-            }
+            Verdict verdict = applyOrUndo(term, entry, Entry.plainLength(bytes));
+            settled = state;
             return Codec.encode(verdict);
         }
+    }
+
+    /** A step that throws does so on every voter, and at each replay. So it is void, with none of its effects, and the log goes on. */
+    private Verdict applyOrUndo(long term, Entry entry, int length) {
+        Savepoint last = savepoint.orElseGet(() -> new Savepoint(save()));
+        savepoint = Optional.empty();
+        try {
+            Verdict verdict = applyAndReview(term, entry);
+            last.add(term, entry, length);
+            savepoint = Optional.of(last).filter(Savepoint::isWorthKeeping);
+            return verdict;
+        } catch (RuntimeException failure) {
+            Verdict verdict = failedSteps.verdictOn(entry.step(), failure);
+            // Apart from this ledger, as its state is read without the lock and must never go back.
+            var replayed = new Ledger(leadership);
+            replayed.restore(last.state());
+            last.since().forEach(earlier -> replayed.applyAndReview(earlier.term(), earlier.entry()));
+            CommitTimes times = commitTimes;
+            restore(replayed.save());
+            commitTimes = times;
+            return verdict;
+        }
+    }
+
+    private Verdict applyAndReview(long term, Entry entry) {
+        ClusterState before = state;
+        boolean wasLoading = hasLargeLoad();
+        Verdict verdict = apply(term, entry);
+        if (verdict.applied()) {
+            reviewTwins(before, wasLoading);
+            chronicle = chronicle.after(entry, before, state);
+            publishedAtMillis = entry.step() instanceof Step.Publish step ? step.atMillis() : publishedAtMillis;
+            if (entry.step() instanceof Step.Publish || entry.step() instanceof Step.PublishInterim) {
+                noteCommitTime();
+            }
+        }
+        return verdict;
     }
 
     private void reviewTwins(ClusterState before, boolean wasLoading) {
@@ -488,6 +521,7 @@ public final class Ledger implements LogApplier {
             case Step.Replan step -> moveTo(journal.replan(step).map(state.withGenerationEnded()::journalled));
             case Step.Requeue step -> requeue(step);
             case Step.Swap step -> moveTo(state.swap(step));
+            case Step.MendText step -> moveTo(journal.mend(step.text()).map(state::journalled));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
             case Step.SetAsideStores step -> {
@@ -633,7 +667,11 @@ public final class Ledger implements LogApplier {
 
     @Override
     public synchronized Snapshot snapshot() {
-        var saved = new Saved(
+        return new LedgerSnapshot(save());
+    }
+
+    private Saved save() {
+        return new Saved(
                 state,
                 transactions.save(),
                 chronicle,
@@ -645,12 +683,16 @@ public final class Ledger implements LogApplier {
                 twinned,
                 holdsUpgrades,
                 sinks);
-        return new LedgerSnapshot(saved);
     }
 
     @Override
     public synchronized void restore(InputStream snapshot) throws IOException {
-        Saved saved = LedgerSnapshot.read(snapshot);
+        restore(LedgerSnapshot.read(snapshot));
+        settled = state;
+    }
+
+    private void restore(Saved saved) {
+        savepoint = Optional.empty();
         state = saved.state;
         chronicle = saved.chronicle;
         setAside = saved.setAside;

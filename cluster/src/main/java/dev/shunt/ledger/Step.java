@@ -12,8 +12,10 @@ import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.rehearsal.WrongView;
 import dev.shunt.security.Users;
+import dev.shunt.sql.text.FileEdits;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -131,8 +133,23 @@ public sealed interface Step {
         }
     }
 
-    /** The point of no return: the new catalog and dataflow replace the old. */
-    record Swap(long migration, long atMillis) implements Step {}
+    /**
+     * The point of no return: the new catalog and dataflow replace the old.
+     *
+     * @param text the migration's edits as the coordinator has merged and checked them. Without it each voter merges them
+     */
+    record Swap(long migration, long atMillis, @Since(5) Optional<MergedText> text) implements Step {
+        public Swap(long migration, long atMillis) {
+            this(migration, atMillis, Optional.empty());
+        }
+    }
+
+    /** A step that has this is void unless that version is live. */
+    record MergedText(long version, FileEdits files) {}
+
+    /** Puts in the semicolons that a swap before feature level 5 has left out of the live text. It changes no definition. */
+    @Since(5)
+    record MendText(MergedText text) implements Step {}
 
     /** The compensation for all before the swap: with the live dataflow back in force, shards free the hidden state. */
     record RollBack(long migration, String reason, long atMillis) implements Step {}

@@ -5,6 +5,7 @@ import java.util.Collection;
 import java.util.Collections;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * What a plan changes and what it reads, at any depth. Plans whose footprints do not overlap can be carried out at the
@@ -33,6 +34,21 @@ public record PlanFootprint(
         Set<StoreId> readStores) {
     public static PlanFootprint of(GraphVersion live, Plan plan, Set<String> edited) {
         return new FootprintFinder(live, plan).find(edited);
+    }
+
+    /** The same, if the edited texts mention these names too. They must go on binding, though no row may depend on them. */
+    public PlanFootprint alsoReading(Collection<String> names) {
+        var all = new TreeSet<>(read);
+        all.addAll(names);
+        return new PlanFootprint(
+                edited, changed, altered, all, inputs, rebound, changedStores, addedStores, readStores);
+    }
+
+    /** The same, for a plan that changes an input of these too. */
+    public PlanFootprint alsoRebinding(Collection<String> subjects) {
+        var all = new TreeSet<>(rebound);
+        all.addAll(subjects);
+        return new PlanFootprint(edited, changed, altered, read, inputs, all, changedStores, addedStores, readStores);
     }
 
     /** How the other one is in this one's way, in words that complete "as ...". Empty if it is not. */

@@ -13,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.UnaryOperator;
 
 /**
  * Carries a plan over to a later version than the one that it was made from. What lies in its {@link PlanFootprint} is taken
@@ -31,7 +32,7 @@ public record Rebase(Plan plan, PlanFootprint footprint, List<DefinitionEdit> ed
         GraphVersion next = live;
         for (Rebase each : all) {
             transition = each.transitionOver(transition);
-            next = each.next(next);
+            next = each.next(next, each::merged);
         }
         return new Plan(
                 all.stream().flatMap(each -> each.plan.tables().stream()).toList(), transition, next, 0, Map.of());
@@ -53,14 +54,24 @@ public record Rebase(Plan plan, PlanFootprint footprint, List<DefinitionEdit> ed
      * @param pinned the stores that other running migrations use
      */
     public GraphVersion swappedInto(GraphVersion live, Set<StoreId> pinned) {
-        return next(live).pruned(plan.next().retainsPrior() ? List.of(live) : List.of(), pinned);
+        return swappedInto(live, pinned, this::merged);
     }
 
-    private GraphVersion next(GraphVersion live) {
+    /** @param merging gives the live files with the edits in them. It is called only if the plan was made from an earlier version */
+    public GraphVersion swappedInto(GraphVersion live, Set<StoreId> pinned, UnaryOperator<List<SourceFile>> merging) {
+        return next(live, merging).pruned(plan.next().retainsPrior() ? List.of(live) : List.of(), pinned);
+    }
+
+    /** Whether the plan was made from this version, so that its own files, as they were written, are the next. */
+    public boolean isPlannedFrom(GraphVersion live) {
+        return plan.next().number() == live.number() + 1;
+    }
+
+    private GraphVersion next(GraphVersion live, UnaryOperator<List<SourceFile>> merging) {
         GraphVersion own = plan.next();
         return new GraphVersion(
                 live.number() + 1,
-                sources(live),
+                isPlannedFrom(live) ? own.sources() : merging.apply(live.sources()),
                 new Catalog(
                         overlay(live.catalog().tables(), own.catalog().tables()),
                         overlay(live.catalog().relations(), own.catalog().relations()),
@@ -73,11 +84,8 @@ public record Rebase(Plan plan, PlanFootprint footprint, List<DefinitionEdit> ed
                 own.retainMillis());
     }
 
-    /** The plan's own files, as they were written, unless somebody else has edited a definition since. */
-    private List<SourceFile> sources(GraphVersion live) {
-        return plan.next().number() == live.number() + 1
-                ? plan.next().sources()
-                : new GraphText(live.sources()).with(edits);
+    private List<SourceFile> merged(List<SourceFile> live) {
+        return edits.isEmpty() ? live : new GraphText(GraphText.mended(live)).with(edits);
     }
 
     private <V> Map<String, V> overlay(Map<String, V> live, Map<String, V> own) {

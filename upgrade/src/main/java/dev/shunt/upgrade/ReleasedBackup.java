@@ -3,6 +3,7 @@ package dev.shunt.upgrade;
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.Json;
 import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.sql.text.ValidPart;
 import java.util.LinkedHashMap;
 import java.util.function.Consumer;
 
@@ -15,9 +16,23 @@ public final class ReleasedBackup {
 
     /** @param commentary is told of each thing that is restored otherwise than it was saved */
     public static Backup.Contents restate(Backup.Contents saved, int format, Consumer<String> commentary) {
-        if (format > LAST_RELEASED_FORMAT) {
-            return saved;
-        }
+        Backup.Contents current = format > LAST_RELEASED_FORMAT ? saved : converted(saved, commentary);
+        ValidPart valid = ValidPart.of(current.graph());
+        valid.leftOut()
+                .forEach((name, error) -> commentary.accept(
+                        "Warning: %s is left out, as its saved text is not valid: %s. That text is in manifest.json: mend it, and apply it."
+                                .formatted(name, error)));
+        return new Backup.Contents(
+                current.point(),
+                current.version(),
+                valid.files(),
+                current.tables(),
+                current.hasFailingViews(),
+                current.sources(),
+                current.users());
+    }
+
+    private static Backup.Contents converted(Backup.Contents saved, Consumer<String> commentary) {
         MisreadSql.Rewritten rewritten = MisreadSql.rewrite(saved.graph());
         rewritten.rewrites().forEach(rewrite -> commentary.accept(rewrite.describe()));
         var sources = new LinkedHashMap<>(saved.sources());

@@ -5,6 +5,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Shows the line that an error in a definition points at, with a caret under the place. */
 public final class ErrorText {
@@ -24,6 +25,11 @@ public final class ErrorText {
         return sources.stream()
                 .filter(file -> file.path().equals(place.group(1)))
                 .findFirst()
+                // The place may be in the live text of that file, or in a merge of the two.
+                .filter(file -> Stream.of(file.text().split("\n", -1))
+                        .skip(line - 1L)
+                        .limit(1)
+                        .anyMatch(text -> text.codePointCount(0, text.length()) >= column - 1))
                 .map(file -> palette.bold(folder.resolve(file.path()) + ":" + line + ":" + column + ": ")
                         + place.group(4) + "\n"
                         + excerpt(file.text().split("\n", -1)[line - 1], line, column, palette))

@@ -16,6 +16,7 @@ import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.MigrationHistory;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
+import dev.shunt.planner.Planner;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.value.SqlException;
@@ -45,9 +46,10 @@ public final class Migrations {
     private final MigrationLog log;
 
     private final Map<Long, CommitPoint> judgedFrom = new HashMap<>();
-    private boolean swapping;
+    private final Swaps swaps;
 
-    public Migrations(LeaderTerm term, Generations generations, SpotChecks spotChecks) {
+    public Migrations(LeaderTerm term, Generations generations, SpotChecks spotChecks, Planner planner) {
+        swaps = new Swaps(term, planner);
         this.spotChecks = spotChecks;
         this.generations = generations;
         this.term = term;
@@ -96,6 +98,27 @@ public final class Migrations {
                     "Migration %d stays held, as a source has yet to fill its columns. Promote it again then.",
                     migration));
         }
+        Journal journal = term.state().journal();
+        Optional<Swaps.Finding> finding =
+                journal.running(migration).filter(_ -> !swaps.isBusy()).flatMap(ready -> swaps.check(ready, journal));
+        if (finding.isEmpty()) {
+            var due = new CompletableFuture<Void>();
+            term.loop().schedule(LeaderTerm.TICK, () -> due.complete(null));
+            return due.thenCompose(_ ->
+                    term.hasEnded() ? CompletableFuture.failedFuture(LeaderTerm.notCoordinator()) : promote(request));
+        }
+        return switch (finding.get()) {
+            case Swaps.Finding.Invalid(String why) ->
+                CompletableFuture.completedFuture(refusal(
+                        "Migration %d stays held, as %s. Drop it with shunt cancel, and apply it again.",
+                        migration, why));
+            case Swaps.Finding.Valid valid -> promote(request, held.get(), valid);
+        };
+    }
+
+    private CompletableFuture<ApplyReply> promote(
+            MigrationApi.Promote request, Migration held, Swaps.Finding.Valid merge) {
+        long migration = held.id();
         if (!request.after().map(fence::admits).orElse(true)) {
             return CompletableFuture.completedFuture(fence.askAgain());
         }
@@ -106,15 +129,13 @@ public final class Migrations {
                 .map(Interim::publication)
                 .orElseGet(() -> term.state().published())
                 .failures();
-        return held.get()
-                .obstacle(failures)
-                .or(() -> held.get()
-                        .obstacle(
-                                held.get().retakenChecks(term.state().journal().live()), failures))
+        return held.obstacle(failures)
+                .or(() ->
+                        held.obstacle(held.retakenChecks(term.state().journal().live()), failures))
                 .map(obstacle -> CompletableFuture.completedFuture(refusal(
                         "Migration %d stays held, as %s. Mend that row and promote it again, or drop it with shunt cancel.",
                         migration, obstacle)))
-                .orElseGet(() -> term.append(swap(migration))
+                .orElseGet(() -> swaps.append(swap(migration, merge))
                         .thenComposeAsync(_ -> watch(migration), term.loop())
                         .thenApply(ApplyReply::of));
     }
@@ -125,7 +146,8 @@ public final class Migrations {
         fills.review(journal);
         spotChecks.review(journal, generations.isServing());
         judgedFrom.keySet().removeIf(migration -> journal.running(migration).isEmpty());
-        if (!swapping && journal.swapping().isEmpty()) {
+        swaps.review(journal);
+        if (!swaps.isBusy() && journal.swapping().isEmpty()) {
             journal.running().stream()
                     .filter(running ->
                             running.readyToSwap() && !running.migration().hold())
@@ -137,10 +159,7 @@ public final class Migrations {
                     .flatMap(Optional::stream)
                     .findFirst()
                     .or(() -> fills.rollBack(journal))
-                    .ifPresent(step -> {
-                        swapping = true;
-                        term.afterwards(term.append(step), () -> swapping = false);
-                    });
+                    .ifPresent(step -> term.afterwards(swaps.append(step), () -> {}));
         }
         watchers.removeIf(watcher -> isDue(watcher, journal) && watcher.report.complete(report(watcher.migration)));
     }
@@ -158,10 +177,15 @@ public final class Migrations {
                                 id, _ -> term.ledger().committed()))) {
             return Optional.empty();
         }
-        return Optional.of(ready.migration()
+        return ready.migration()
                 .obstacle(checks, published.failures())
                 .<Step>map(why -> new Step.RollBack(id, why, term.loop().wallMillis()))
-                .orElseGet(() -> swap(id)));
+                .or(() -> swaps.check(ready, journal).map(finding -> switch (finding) {
+                    case Swaps.Finding.Invalid(String why) ->
+                        new Step.RollBack(
+                                id, why + ". Apply it again", term.loop().wallMillis());
+                    case Swaps.Finding.Valid valid -> swap(id, valid);
+                }));
     }
 
     private boolean isDue(Watcher watcher, Journal journal) {
@@ -178,8 +202,8 @@ public final class Migrations {
         return term.state().journal().reports(term.loop().wallMillis(), term.ledger()::loadInTheWayOf);
     }
 
-    private Step swap(long migration) {
-        return new Step.Swap(migration, term.loop().wallMillis());
+    private Step swap(long migration, Swaps.Finding.Valid merge) {
+        return new Step.Swap(migration, term.loop().wallMillis(), merge.text());
     }
 
     MigrationReport report(long migration) {

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.change.Edits;
 import dev.shunt.ledger.Claim;
+import dev.shunt.merge.GrantMerge;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
@@ -31,7 +32,11 @@ record PlannedChange(
         boolean awaitsRehearsal) {
     static Claim claimOf(Plan plan, GraphVersion live, List<DefinitionEdit> edits) {
         Set<String> names = edits.stream().map(DefinitionEdit::name).collect(Collectors.toSet());
-        return Claim.of(plan, PlanFootprint.of(live, plan, names));
+        List<String> mentioned =
+                edits.stream().flatMap(DefinitionEdit::namesReadAfter).toList();
+        return Claim.of(
+                plan,
+                PlanFootprint.of(live, plan, names).alsoReading(mentioned).alsoRebinding(GrantMerge.subjectsOf(edits)));
     }
 
     /** The same change, by another plan. */

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.StepFailedException;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
@@ -10,6 +11,7 @@ import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import dev.shunt.log.ReplicatedLog;
+import dev.shunt.loop.Futures;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -26,7 +28,7 @@ public final class Starter {
         /** The journal is no longer the one that the step was decided on. */
         record Overtaken() implements Result {}
 
-        /** The step is too large for the log, or too new for some node to read. */
+        /** The step is too large for the log, or too new for some node to read, or it cannot be applied. */
         record Unfit(String why) implements Result {}
     }
 
@@ -53,7 +55,8 @@ public final class Starter {
         if (tooNew.isPresent()) {
             return CompletableFuture.completedFuture(new Result.Unfit(tooNew.get()));
         }
-        byte[] entry = new Entry(term.number(), step).encode(term.state().journal());
+        Journal journal = term.state().journal();
+        byte[] entry = new Entry(term.number(), step).encode(journal);
         if (entry.length > ReplicatedLog.MAX_ENTRY_BYTES) {
             return CompletableFuture.completedFuture(new Result.Unfit(String.format(
                     Locale.ROOT,
@@ -61,8 +64,16 @@ public final class Starter {
                     entry.length,
                     ReplicatedLog.MAX_ENTRY_BYTES)));
         }
+        try {
+            // A voter that cannot read an entry must stop, as it cannot tell whether the others can.
+            var _ = Entry.decode(entry, journal);
+        } catch (RuntimeException | StackOverflowError unreadable) {
+            return CompletableFuture.completedFuture(
+                    new Result.Unfit("The plan could not be read back from the journal: %s. Nothing was changed."
+                            .formatted(unreadable)));
+        }
         return term.append(entry)
-                .thenApplyAsync(
+                .<Result>thenApplyAsync(
                         verdict -> {
                             if (term.hasEnded()) {
                                 throw LeaderTerm.notCoordinator();
@@ -70,7 +81,11 @@ public final class Starter {
                             term.wake();
                             return verdict.applied() ? new Result.Applied() : new Result.Overtaken();
                         },
-                        term.loop());
+                        term.loop())
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof StepFailedException failed
+                        ? CompletableFuture.completedFuture(
+                                new Result.Unfit("Nothing was changed: " + failed.getMessage() + "."))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     Step beginning(

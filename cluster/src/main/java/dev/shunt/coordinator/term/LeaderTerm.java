@@ -88,7 +88,7 @@ public final class LeaderTerm {
         return CompletableFuture.supplyAsync(work, surroundings.background());
     }
 
-    /** Fails if the outcome is unknown. */
+    /** Fails if the outcome is unknown, or with a {@link StepFailedException}. */
     public CompletableFuture<Verdict> append(Step step) {
         Optional<String> tooNew = tooNew(step);
         if (tooNew.isPresent()) {
@@ -98,7 +98,13 @@ public final class LeaderTerm {
     }
 
     public CompletableFuture<Verdict> append(byte[] entry) {
-        return log().append(entry).thenApply(reply -> Codec.decode(reply, Verdict.class));
+        return log().append(entry).thenApply(reply -> {
+            Verdict verdict = Codec.decode(reply, Verdict.class);
+            if (verdict.failure().isPresent()) {
+                throw new StepFailedException(verdict.failure().get());
+            }
+            return verdict;
+        });
     }
 
     /** Why this may not go into the log yet: a node of an older release could not read it. Safe from any thread. */

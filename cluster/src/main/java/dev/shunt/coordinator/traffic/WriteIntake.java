@@ -4,6 +4,7 @@ import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.coordinator.term.StepFailedException;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.dataflow.StoreId;
@@ -428,8 +429,15 @@ public final class WriteIntake {
                         failure -> {
                             landed.run();
                             term.wake();
-                            batch.forEach(waiting -> waiting.result.completeExceptionally(
-                                    new SqlException(SqlState.OUTCOME_UNKNOWN, String.valueOf(failure))));
+                            if (!(failure instanceof StepFailedException)) {
+                                batch.forEach(waiting -> waiting.result.completeExceptionally(
+                                        new SqlException(SqlState.OUTCOME_UNKNOWN, String.valueOf(failure))));
+                            } else if (batch.size() == 1) {
+                                batch.getFirst().result.completeExceptionally(failure);
+                            } else {
+                                // Only the write that is to blame shall fail.
+                                batch.forEach(waiting -> append(List.of(waiting), cleared));
+                            }
                         });
     }
 

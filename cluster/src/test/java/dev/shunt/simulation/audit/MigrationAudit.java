@@ -276,8 +276,8 @@ public final class MigrationAudit implements Observer {
                         requested.get(migration.submission().token()),
                         migration.plan().tables());
             }
-            case Step.Swap(long migration, var _) ->
-                swapped(migration, commit.after().journal().live().number());
+            case Step.Swap swap ->
+                swapped(swap.migration(), commit.after().journal().live().number());
             case Step.RollBack step -> {
                 world.check(!versionByMigration.containsKey(step.migration()), "%s came after the swap", step);
                 rolledBack.add(step.migration());

@@ -121,6 +121,15 @@ public final class Operator {
         return apply(ApplyRequest.of(plan, audit.requestingNothing(), author));
     }
 
+    /** Edits files that lie beside the plain graph's. The model does not know their views, so nobody may read them. */
+    public CompletableFuture<ApplyReply> offerEdit(
+            List<SourceFile> base, List<SourceFile> edited, PlanOptions options) {
+        var sources = new ArrayList<>(Definition.PLAIN.sources());
+        sources.addAll(edited);
+        var plan = new PlanRequest(sources, options).with(Edits.tracked(GraphText.editsBetween(base, edited)));
+        return apply(ApplyRequest.of(plan, audit.requestingNothing(), "colleague"));
+    }
+
     /** Applies the plain graph as a whole folder. It may be refused, and is not followed. */
     public CompletableFuture<ApplyReply> offerPlain(String author) {
         return run(MigrationApi.REVISION, Procedure.NOTHING).thenCompose(now -> offerPlain(author, now.liveVersion()));

@@ -63,18 +63,46 @@ public final class DefinitionParser {
         }
     }
 
+    /** The text with a semicolon after each statement that defines nothing, such as {@code COMMENT ON}, and lacks one. */
+    public static String withRemarksEnded(String text) {
+        var ended = new StringBuilder(text);
+        try {
+            new DefinitionParser(text).endsOfOpenRemarks().reversed().forEach(end -> ended.insert((int) end, ';'));
+        } catch (SourceError _) {
+            // Whoever parses the text reports it.
+        }
+        return ended.toString();
+    }
+
+    private List<Integer> endsOfOpenRemarks() {
+        var ends = new ArrayList<Integer>();
+        while (!tokens.atEnd()) {
+            if (seesRemark()) {
+                skipRemark();
+                if (!tokens.sees(";")) {
+                    ends.add(tokens.offset() - tokens.gap().length());
+                }
+            } else {
+                tokens.skipStatement();
+            }
+            tokens.accept(";");
+        }
+        return ends;
+    }
+
     private List<Definition> definitions() {
         var definitions = new ArrayList<Definition>();
         while (!tokens.atEnd()) {
             int start = tokens.offset();
             current = new Name(start, "");
             try {
-                if (tokens.sees("comment", "on")
-                        || tokens.sees("create", "schema")
-                        || tokens.sees("grant", "usage", "on", "schema")) {
+                if (seesRemark()) {
                     skipRemark();
+                    requireEnd();
                 } else if (!tokens.sees(";")) {
-                    definitions.add(ended(definition()));
+                    Definition definition = definition();
+                    requireEnd();
+                    definitions.add(definition);
                 }
             } catch (SourceError error) {
                 tokens.skipStatement();
@@ -85,15 +113,21 @@ public final class DefinitionParser {
         return List.copyOf(definitions);
     }
 
+    private boolean seesRemark() {
+        return tokens.sees("comment", "on")
+                || tokens.sees("create", "schema")
+                || tokens.sees("grant", "usage", "on", "schema");
+    }
+
     /** A schema exists as soon as a name has it, everyone may use it, and a comment stays in its file. So none is a definition. */
     private void skipRemark() {
         if (tokens.accept("create", "schema")) {
             tokens.accept("if", "not", "exists");
-            ended(tokens.name());
+            tokens.name();
         } else if (tokens.accept("grant", "usage", "on", "schema")) {
             tokens.list(tokens::name);
             tokens.expect("to");
-            ended(tokens.list(tokens::name));
+            tokens.list(tokens::name);
         } else {
             while (!tokens.accept("is")) {
                 if (tokens.sees(";")) {
@@ -101,15 +135,16 @@ public final class DefinitionParser {
                 }
                 tokens.next();
             }
-            ended(tokens.sees("null") ? tokens.next() : tokens.next(TokenKind.STRING));
+            if (!tokens.accept("null")) {
+                tokens.next(TokenKind.STRING);
+            }
         }
     }
 
-    private <T> T ended(T statement) {
+    private void requireEnd() {
         if (!tokens.atEnd() && !tokens.sees(";")) {
             throw tokens.unexpected();
         }
-        return statement;
     }
 
     private Definition definition() {

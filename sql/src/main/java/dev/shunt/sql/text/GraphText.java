@@ -3,8 +3,10 @@ package dev.shunt.sql.text;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.scan.TokenScanner;
+import dev.shunt.sql.syntax.Definition;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -113,6 +116,32 @@ public final class GraphText {
 
     /** The files with each edit's result in place of whatever they define by that name. Other files stay as they are. */
     public List<SourceFile> with(List<DefinitionEdit> edits) {
+        return with(edits, DefinitionParser::withRemarksEnded);
+    }
+
+    /**
+     * What a swap makes of the edits before feature level 5, and so what a replay of its log must. A file's last {@code COMMENT ON}
+     * gets no semicolon here, so the result may not parse.
+     */
+    public List<SourceFile> asJoinedAtLevel4(List<DefinitionEdit> edits) {
+        return with(edits, UnaryOperator.identity());
+    }
+
+    /** The same files, with the semicolons that {@link #asJoinedAtLevel4} has left out. Those that parse stay as they are. */
+    public static List<SourceFile> mended(List<SourceFile> files) {
+        return files.stream()
+                .map(file -> {
+                    String ended = DefinitionParser.withRemarksEnded(file.text());
+                    return ended.equals(file.text())
+                                    || DefinitionParser.parseAll(file.text()).stream()
+                                            .noneMatch(Definition.Faulty.class::isInstance)
+                            ? file
+                            : new SourceFile(file.path(), ended);
+                })
+                .toList();
+    }
+
+    private List<SourceFile> with(List<DefinitionEdit> edits, UnaryOperator<String> ending) {
         var edited = new LinkedHashMap<>(definitions);
         var rewritten = new TreeMap<String, StringBuilder>();
         for (DefinitionEdit edit : edits) {
@@ -122,7 +151,7 @@ public final class GraphText {
         }
         edited.values().stream()
                 .filter(text -> rewritten.containsKey(text.path()))
-                .forEach(text -> append(rewritten.get(text.path()), text));
+                .forEach(text -> append(rewritten.get(text.path()), ending.apply(text.text())));
         var result = new ArrayList<>(files);
         result.removeIf(file -> rewritten.containsKey(file.path()));
         rewritten.forEach((path, text) -> {
@@ -163,11 +192,11 @@ public final class GraphText {
     }
 
     /** What came before may end in a comment that runs to the end of its line. */
-    private static void append(StringBuilder file, DefinitionText definition) {
+    private static void append(StringBuilder file, String definition) {
         if (!file.isEmpty() && file.charAt(file.length() - 1) != '\n') {
             file.append('\n');
         }
-        file.append(definition.text());
+        file.append(definition);
     }
 
     private void cut(SourceFile file, List<WrittenDefinition> parsed) {
