@@ -337,11 +337,14 @@ class GrantsIT {
         String edited = GRAPH + GRANTS.replace("directory", "orders");
         assertThat(cluster.shunt("plan", cluster.graph(edited).toString()).out())
                 .containsPattern("- grant select on directory to analysts +dropped")
-                .containsPattern("\\+ grant select on orders to analysts +metadata");
+                .containsPattern("\\+ grant select on orders to analysts +metadata")
+                .contains("Access: analysts gains SELECT on orders.");
         apply(edited);
         assertThat(outcome(ana, "TABLE orders")).isEqualTo("ok");
 
-        assertThat(cluster.shunt("revert", "--yes").exit()).isZero();
+        assertThat(cluster.shunt("revert", "--yes").exit()).isEqualTo(3);
+        assertThat(outcome(ana, "TABLE directory")).isEqualTo(DENIED);
+        assertThat(cluster.shunt("revert", "--yes", "--restore-grants").exit()).isZero();
 
         assertThat(outcome(ana, "TABLE orders")).isEqualTo(DENIED);
         assertThat(outcome(ana, "TABLE directory")).isEqualTo("ok");

@@ -115,9 +115,8 @@ final class Applier {
     }
 
     /** {@code oneVersion} if no migration was named. */
-    int revert(MigrationApi.Undo undo, boolean oneVersion, AdminClient client, ClusterOptions cluster) {
-        MigrationApi.PlanRequest request =
-                flags.request(List.of(), Optional.of(Edits.tracked(undo.edits())), Budget.UNLIMITED);
+    int revert(MigrationApi.Undo undo, Edits edits, boolean oneVersion, AdminClient client, ClusterOptions cluster) {
+        MigrationApi.PlanRequest request = flags.request(List.of(), Optional.of(edits), Budget.UNLIMITED);
         return confirmAndRun(
                 withoutFolder(request, oneVersion, Optional.of(undo.message()), Optional.empty()), client, cluster);
     }

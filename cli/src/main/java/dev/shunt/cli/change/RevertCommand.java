@@ -1,12 +1,15 @@
 package dev.shunt.cli.change;
 
 import dev.shunt.admin.MigrationApi;
+import dev.shunt.change.Edits;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.client.AdminClient;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
 @Command(
@@ -22,6 +25,12 @@ public final class RevertCommand implements Callable<Integer> {
             description = "Its number in the history. Default: the one that went live last, whoever's that was.")
     private Optional<Long> migration = Optional.empty();
 
+    // Off, as a revert that is meant for a view must not open data to someone who has lost the right to it.
+    @Option(
+            names = "--restore-grants",
+            description = "Give back the rights that the migration revoked. Without this, such a revert is refused.")
+    private boolean restoreGrants;
+
     @Mixin
     private Applier applier;
 
@@ -32,9 +41,10 @@ public final class RevertCommand implements Callable<Integer> {
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
             MigrationApi.Undo undo = client.undo(migration);
+            var edits = new Edits(undo.edits(), true, restoreGrants, List.of());
             return undo.problem()
                     .map(cluster::fail)
-                    .orElseGet(() -> applier.revert(undo, migration.isEmpty(), client, cluster));
+                    .orElseGet(() -> applier.revert(undo, edits, migration.isEmpty(), client, cluster));
         }
     }
 }

@@ -5,6 +5,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Edits;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.ledger.Journal;
+import dev.shunt.merge.AccessGains;
 import dev.shunt.merge.Authorship;
 import dev.shunt.merge.MassDrop;
 import dev.shunt.merge.Merge;
@@ -57,6 +58,9 @@ final class RequestPlanner {
         Plan plan = PlanningAllowance.OF_THIS_PROCESS.plan(live, merge.edits(), () -> plan(journal, merge, request));
         if (!request.allowMassDrop()) {
             MassDrop.check(live, plan.next());
+        }
+        if (request.sources().isEmpty() && !requested.overwrite()) {
+            new AccessGains(live.catalog(), plan.next().catalog()).requireNoneGivenBack();
         }
         List<DefinitionEdit> edits = plan.tables().isEmpty() ? List.of() : reversible(merge.edits(), live, plan.next());
         if (!edits.isEmpty() && !request.overwrite().orElse(false)) {
