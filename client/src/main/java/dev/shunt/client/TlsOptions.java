@@ -34,13 +34,17 @@ public record TlsOptions(Map<String, String> given) {
         return new TlsOptions(given);
     }
 
-    /** By default the node is asked whether it has TLS, and none of that is loaded unless it has. */
-    void addTo(Properties driver) {
+    boolean statesMode() {
+        return option(MODE, "PGSSLMODE").isPresent();
+    }
+
+    boolean statesAuthority() {
+        return option(AUTHORITY, "PGSSLROOTCERT").isPresent();
+    }
+
+    void addTo(Properties driver, String modeUnlessStated) {
         Optional<String> authority = option(AUTHORITY, "PGSSLROOTCERT");
-        // verify-full also checks that the node is the right one, for 762 rather than 699 ms of CPU in a command. Off,
-        // as it needs the cluster's authority. Turn it on for any cluster with credentials. See
-        // journal/tls-provider.md.
-        String mode = option(MODE, "PGSSLMODE").orElse("prefer");
+        String mode = option(MODE, "PGSSLMODE").orElse(modeUnlessStated);
         if (!MODES.contains(mode)) {
             throw new IllegalArgumentException(MODE + " is one of " + String.join(", ", MODES) + ", and not " + mode);
         }

@@ -5,10 +5,10 @@ import static dev.shunt.security.scram.Hashes.hmac;
 import static dev.shunt.security.scram.Hashes.sha256;
 import static dev.shunt.security.scram.Hashes.toBase64;
 
+import com.ongres.saslprep.SASLprep;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.security.MessageDigest;
-import java.text.Normalizer;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -83,8 +83,18 @@ public record ScramVerifier(int iterations, String salt, String storedKey, Strin
         return "(a verifier)";
     }
 
+    /** As libpq does: by SASLprep, or as it is if that refuses it or leaves nothing. */
+    private static String prepared(String password) {
+        try {
+            String prepared = new SASLprep().prepareStored(password);
+            return prepared.isEmpty() ? password : prepared;
+        } catch (IllegalArgumentException | IndexOutOfBoundsException _) {
+            return password;
+        }
+    }
+
     private static ScramVerifier derive(String password, byte[] salt, int iterations) {
-        byte[] salted = Hashes.stretch(Normalizer.normalize(password, Normalizer.Form.NFKC), salt, iterations);
+        byte[] salted = Hashes.stretch(prepared(password), salt, iterations);
         return new ScramVerifier(
                 iterations,
                 toBase64(salt),
