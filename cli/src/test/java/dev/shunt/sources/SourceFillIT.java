@@ -4,6 +4,7 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
@@ -141,6 +142,48 @@ class SourceFillIT {
         rig.cluster.apply(GRAPH.formatted(", note TEXT DEFAULT 'none'")
                 + "CREATE VIEW notes AS SELECT note, count(*) AS n FROM orders GROUP BY note;");
         rig.awaitRows("TABLE notes", "none " + ROWS);
+    }
+
+    @Test
+    void aChangeIsNotRejectedForAColumnThatIsOnlyHeld() {
+        rig.cluster.apply(GRAPH.formatted("") + SourceRig.REJECTS);
+        origin.execute("DELETE FROM orders WHERE id > 2");
+        rig.declare(Map.of("shop", origin.source(Optional.of("rejects"), "orders")));
+        rig.await("shop", State.STREAMING, "");
+        rig.cluster.apply(GRAPH.formatted(", price SMALLINT") + SourceRig.REJECTS, "--hold");
+        rig.awaitRows("SELECT sum(price) FROM held.orders", "3");
+
+        origin.execute("UPDATE orders SET n = 1, price = 70000; INSERT INTO orders VALUES (3, 1, 70000)");
+
+        rig.awaitSame(origin, "SELECT id, n FROM orders ORDER BY 1");
+        assertThat(rig.status("shop").rejected()).isZero();
+        eventually(
+                () -> assertThatThrownBy(() -> rig.query("TABLE held.orders")).isInstanceOf(AssertionError.class));
+    }
+
+    @Test
+    void aColumnThatIsRenamedAndLaterWidenedGetsBackWhatItHadRounded() {
+        origin.execute("DELETE FROM orders WHERE id > 1; ALTER TABLE orders ADD rate NUMERIC DEFAULT 1.2345");
+        rig.cluster.apply(GRAPH.formatted(", rate NUMERIC(9, 2)"));
+        follow("orders");
+        SourceSpec plain = origin.source(Optional.empty(), "orders");
+        rig.declare(Map.of());
+        rig.cluster.apply(GRAPH.formatted(", fee /* renamed from rate */ NUMERIC(9, 2)"));
+        rig.declare(Map.of(
+                "shop",
+                new SourceSpec(
+                        plain.tables(),
+                        plain.rejects(),
+                        plain.postgres(),
+                        plain.kafka(),
+                        Optional.of(Map.of("orders", Map.of("fee", List.of("rate")))),
+                        Optional.empty())));
+        origin.execute("INSERT INTO orders (id, rate) VALUES (2, 2)");
+        rig.awaitRows("SELECT fee FROM orders ORDER BY id", "1.23", "2.00");
+
+        rig.cluster.apply(GRAPH.formatted(", fee NUMERIC(12, 4)"));
+
+        rig.awaitRows("SELECT fee FROM orders ORDER BY id", "1.2345", "2.0000");
     }
 
     @Test

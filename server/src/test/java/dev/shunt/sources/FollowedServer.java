@@ -19,6 +19,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -105,9 +106,11 @@ final class FollowedServer implements AutoCloseable {
         eventually(() -> assertThat(query("SELECT active" + OWN_SLOTS)).containsExactly("f"));
     }
 
+    /** That of the one named source, if there are several. */
     SourceStatus status() {
-        return sources.status(database.recentCatalog(), Dataflow.EMPTY, Duration.ZERO)
-                .getFirst();
+        return sources.status(database.recentCatalog(), Dataflow.EMPTY, Duration.ZERO).stream()
+                .max(Comparator.comparing(status -> status.name().equals("source")))
+                .orElseThrow();
     }
 
     void await(State state, String detail) {

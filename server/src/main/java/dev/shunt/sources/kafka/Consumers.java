@@ -37,14 +37,14 @@ final class Consumers {
     private static <C> C connect(SourceSpec.Kafka spec, String source, Function<Properties, C> client) {
         var properties = new Properties();
         properties.put(ConsumerConfig.CLIENT_ID_CONFIG, "shunt-" + source);
-        // A source that follows an origin may keep one poll for each partition.
-        properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, spec.followsOnlyTopics() ? 10_000 : 500);
+
         properties.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 8 << 20);
         // While a fetch waits for some partitions, none is sent for the others of that broker.
         properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
         properties.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);
         spec.propertiesFile().ifPresent(file -> ClientSettings.load(file, properties));
         properties.put(ConsumerConfig.BOOTSTRAP_SERVERS_CONFIG, spec.brokers());
+        properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, Polls.RECORDS_AT_A_TIME);
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");

@@ -20,6 +20,9 @@ final class Intake {
     /** Nothing but a round finds new topics and partitions. */
     private static final Duration LONGEST_ROUND = Duration.ofSeconds(1);
 
+    private static final long BYTES_OF_ALL_LANES = 16 << 20;
+    private static final long LEAST_BYTES_OF_A_LANE = 128 << 10;
+
     private final Consumer<byte[], byte[]> consumer;
     private final TopicAdmin admin;
     private final Holes holes;
@@ -111,7 +114,9 @@ final class Intake {
                 .filter(Lane::isEmpty)
                 .map(Lane::partition)
                 .toList());
-        ConsumerRecords<byte[], byte[]> records = consumer.poll(timeout);
+        // Each lane may come to hold all of one poll.
+        long share = Math.clamp(BYTES_OF_ALL_LANES / lanes.size(), LEAST_BYTES_OF_A_LANE, Polls.MOST_BYTES);
+        ConsumerRecords<byte[], byte[]> records = Polls.take(consumer, timeout, share);
         records.nextOffsets().forEach((partition, next) -> {
             Lane lane = lanes.get(partition);
             TopicLanes topic = byName.get(partition.topic());

@@ -35,8 +35,8 @@ final class OriginTable {
     private final TableChanges changes;
     /** Those that have been taken, and not yet given to the sink. */
     private final List<Change> staged = new ArrayList<>();
-    /** The rows that have been created, and may yet be found to exist. */
-    private final Map<Object[], ConsumerRecord<byte[], byte[]>> unchecked = new LinkedHashMap<>();
+    /** The keys that have been created, and may yet be found to exist, each with the place of its record. */
+    private final Map<Object[], String> unchecked = new LinkedHashMap<>();
 
     private long stagedBytes;
     private boolean isCatchingUp;
@@ -216,7 +216,7 @@ final class OriginTable {
     }
 
     void checkCreations() {
-        Optional<ConsumerRecord<byte[], byte[]>> duplicate =
+        Optional<String> duplicate =
                 sink.firstCommitted(target, List.copyOf(unchecked.keySet())).map(unchecked::get);
         if (duplicate.isPresent()) {
             spoil(createsAnotherRow(duplicate.get()));
@@ -324,16 +324,16 @@ final class OriginTable {
                         .formatted(target.name(), RowWriter.placeOf(record), TAKE_A_SNAPSHOT));
             }
         } else if (!sink.hasChangedMoreThan(target, row, 0)) {
-            unchecked.put(row, record);
+            unchecked.put(target.onlyKeyOf(row), RowWriter.placeOf(record));
         } else if (sink.hasWritten(target, row)) {
-            throw createsAnotherRow(record);
+            throw createsAnotherRow(RowWriter.placeOf(record));
         }
     }
 
-    private Halt createsAnotherRow(ConsumerRecord<?, ?> record) {
+    private Halt createsAnotherRow(String place) {
         return Halt.stopped(
                 ("the record at %s creates a row whose key %s has already, so the origin's key is deferrable or"
                                 + " not unique, a deletion was not sent, or the snapshot was not on a new slot; mend that, %s")
-                        .formatted(RowWriter.placeOf(record), target.name(), TAKE_A_SNAPSHOT));
+                        .formatted(place, target.name(), TAKE_A_SNAPSHOT));
     }
 }

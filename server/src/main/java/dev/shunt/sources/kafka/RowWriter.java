@@ -47,7 +47,7 @@ final class RowWriter {
     }
 
     static String placeOf(ConsumerRecord<?, ?> record) {
-        return "%s, partition %d, offset %d".formatted(record.topic(), record.partition(), record.offset());
+        return record.topic() + ", partition " + record.partition() + ", offset " + record.offset();
     }
 
     static boolean leavesKey(ConsumerRecord<?, ?> deletion) {
@@ -128,7 +128,7 @@ final class RowWriter {
     /** Stops the source if it has no table of rejects. */
     void reject(ConsumerRecord<byte[], byte[]> record, Unreadable why) {
         byte[] shown = record.value() != null ? record.value() : record.key();
-        sink.reject(placeOf(record), shown == null ? "" : new String(shown, StandardCharsets.UTF_8), why);
+        sink.reject(target, placeOf(record), shown == null ? "" : new String(shown, StandardCharsets.UTF_8), why);
         sink.markStale(target, () -> keyOfRejected(record));
     }
 
@@ -140,23 +140,23 @@ final class RowWriter {
 
     private Object[] rowBefore(ConsumerRecord<byte[], byte[]> record, Document value, Effect.Upsert upsert) {
         if (!changesKey(record)) {
-            return followedRow(record, upsert.row());
+            return followedRow(record, upsert);
         }
         return departed.filter(old -> old.place.equals(placeInLog(value)))
                 .orElseThrow(() -> gap(record, "it gives a row another key, and that row is not at hand"))
                 .row;
     }
 
-    private Object[] followedRow(ConsumerRecord<byte[], byte[]> record, Object[] key) {
+    private Object[] followedRow(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert) {
         if (holes.mayHideOneBefore(record)) {
             throw gap(record, "a change that was compacted unread may have set it");
         }
         try {
-            return sink.current(target, key);
+            return sink.current(target, upsert.row());
         } catch (Unreadable why) {
             if (sink.hasStaleRows(target) && !sink.hadLostRecords(target)) {
                 // It follows the row's last change to the rejects.
-                throw why;
+                throw why.blaming(target.namesAt(upsert.unchanged()));
             }
             throw gap(record, "the source has not followed that row without a gap");
         }

@@ -114,7 +114,7 @@ final class TopicFill implements AutoCloseable {
             }
             consumer.pause(ends.keySet());
             consumer.resume(behind);
-            take(consumer.poll(POLL), ends);
+            take(Polls.take(consumer, POLL, Polls.MOST_BYTES), ends);
         }
         return false;
     }

@@ -157,7 +157,10 @@ final class TopicProgress {
         Aim aim = aims.get(record.partition());
         if (aim != null && aim.landed.contains(record.offset())) {
             // It went ahead of an earlier record, which may have been of the same key.
-            sink.repeat(() -> apply(record).ifPresent(_ -> sink.markStale(target, () -> writer.keyOfRejected(record))));
+            sink.repeat(() -> apply(record).ifPresent(why -> {
+                target.requireRejectable(RowWriter.placeOf(record), why);
+                sink.markStale(target, () -> writer.keyOfRejected(record));
+            }));
         } else if (aim == null || aim.wanted.contains(record.offset())) {
             apply(record).ifPresent(why -> {
                 writer.reject(record, why);

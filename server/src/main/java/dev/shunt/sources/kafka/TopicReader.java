@@ -255,7 +255,7 @@ final class TopicReader {
 
     private void pollFreely() {
         ConsumerRecords<byte[], byte[]> records =
-                consumer.poll(sink.hasPending() && !isHolding() ? Duration.ZERO : POLL);
+                Polls.take(consumer, sink.hasPending() && !isHolding() ? Duration.ZERO : POLL, Polls.MOST_BYTES);
         if (!records.isEmpty() && watch.findsOneIn(records)) {
             // These are fetched again, with the first cut.
             commit();
@@ -284,7 +284,7 @@ final class TopicReader {
         consumer.pause(assigned);
         consumer.resume(unfinished);
         // With all of them paused, this only waits.
-        takeAll(consumer.poll(ahead.isBusy() ? Duration.ZERO : POLL));
+        takeAll(Polls.take(consumer, ahead.isBusy() ? Duration.ZERO : POLL, Polls.MOST_BYTES));
         if (readingCut && shortOfCut().isEmpty()) {
             topics.values().forEach(TopicProgress::finishCut);
             readingCut = false;

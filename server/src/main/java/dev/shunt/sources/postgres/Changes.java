@@ -262,7 +262,7 @@ final class Changes {
             } catch (Unreadable why) {
                 String place = "%s, change %d of transaction %s"
                         .formatted(table.target.name(), changeNumber, Server.show(current.commitLsn()));
-                sink.reject(place, table.layout.describe(operation, tuple), why);
+                sink.reject(table.target, place, table.layout.describe(operation, tuple), why);
             }
         }
     }
@@ -306,7 +306,14 @@ final class Changes {
 
     /** Empty if the table is being filled, and can do without the row. */
     private Optional<Object[]> rowAfter(Table table, Object[] oldKey, Tuple row) throws SQLException {
-        Supplier<Object[]> here = () -> before(table, oldKey, row);
+        Supplier<Object[]> here = () -> {
+            try {
+                return before(table, oldKey, row);
+            } catch (Unreadable why) {
+                throw why.blaming(table.target.namesAt(
+                        table.layout.leftOutOf(row).stream().boxed().toList()));
+            }
+        };
         Optional<TableFill> fill = fills.of(table.origin.oid())
                 .filter(unfinished -> unfinished.mustLookAhead(
                         table.layout.leftOutOf(row), oldKey, !Arrays.equals(oldKey, table.layout.key(row))));

@@ -61,6 +61,7 @@ final class Copier {
         try (Connection connection = server.connectToCopy()) {
             MessageLimit.impose(connection, sink.maxRecordBytes());
             long lsn = beginSnapshot(connection);
+            reconnectIfDropped();
             Map<Origin, Coverage> coverages = lock(unfinished, connection);
             for (Origin origin : unfinished) {
                 if (replaces) {
@@ -74,7 +75,15 @@ final class Copier {
                 }
             }
         }
+        reconnectIfDropped();
         return position;
+    }
+
+    private void reconnectIfDropped() throws SQLException {
+        if (server.reconnectIfDropped()) {
+            // Another server may have taken the address meanwhile.
+            position = position.on(Timeline.continuing(position, server));
+        }
     }
 
     boolean replaces() {
@@ -144,7 +153,7 @@ final class Copier {
                 sink.add(target.upsert(layout.row(tuple)));
             } catch (Unreadable why) {
                 String place = "row %d of the copy of %s at %s".formatted(count, target.name(), Server.show(lsn));
-                sink.reject(place, layout.describe("copy", tuple), why);
+                sink.reject(target, place, layout.describe("copy", tuple), why);
                 if (replaces
                         && !sink.keep(
                                 target, () -> layout.key(tuple), old -> layout.differsIn(largeColumns, tuple, old))) {

@@ -60,6 +60,7 @@ public final class PostgresReader {
                     rejected,
                     position.isReachedFrom(confirmed) ? position : position.at(confirmed, Optional.empty()));
             position = copier.copyUnfinished(origins);
+
             fills.open(server, sink, origins, position);
             var gaps = new GapWatch(server, origins);
             var changes = new Changes(

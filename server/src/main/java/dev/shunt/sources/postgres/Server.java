@@ -25,15 +25,17 @@ final class Server implements AutoCloseable {
 
     private static final int QUICK_SECONDS = 10;
     private static final String SETTINGS = "SET timezone = 'UTC'; SET intervalstyle = postgres;"
-            + " SET extra_float_digits = 3; SET row_security = off; SET statement_timeout = 0;"
-            + " SET idle_in_transaction_session_timeout = 0; SET jit = off";
+            + " SET extra_float_digits = 3; SET row_security = off; SET jit = off;"
+            // Older servers lack some of these.
+            + " SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout', 'lock_timeout',"
+            + " 'transaction_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout')";
 
     /** The names in the setting may be quoted, and their case does not count. */
     private static final String MAY_BE_AWAITED =
             "SELECT current_setting('synchronous_standby_names') ~* '(^|[\\s,(\"])([*]|shunt)($|[\\s,)\"])'";
 
     private final SourceSpec.Postgres spec;
-    private final Connection control;
+    private Connection control;
 
     Server(SourceSpec.Postgres spec) throws SQLException {
         this.spec = spec;
@@ -46,6 +48,16 @@ final class Server implements AutoCloseable {
 
     OriginCatalog catalog() {
         return new OriginCatalog(control, publication());
+    }
+
+    /** For after a copy, during which the connection for queries is idle. A proxy or a firewall may have dropped it, and this is then true. */
+    boolean reconnectIfDropped() throws SQLException {
+        if (control.isValid(QUICK_SECONDS)) {
+            return false;
+        }
+        control.close();
+        control = connect(new Properties(), QUICK_SECONDS);
+        return true;
     }
 
     Connection connectToCopy() throws SQLException {

@@ -59,7 +59,7 @@ final class TableFill implements AutoCloseable {
                 String place = "row %s of %s".formatted(ranges.keyOf(tuple, origin.columns()), target.name());
                 String record = layout.describe("copy", tuple);
                 rows.put(keyOf(() -> layout.key(tuple)), () -> {
-                    sink.reject(place, record, why);
+                    sink.reject(target, place, record, why);
                     sink.markStale(target, () -> layout.key(tuple));
                 });
                 bytes += record.length() + OVERHEAD_BYTES;

@@ -35,6 +35,11 @@ final class Exactness {
         return resolution(type) != ALL;
     }
 
+    /** As {@link #canRound}, but not for texts, which can have lost only spaces, and are often widened. */
+    static boolean canLoseDigits(Type type) {
+        return canRound(type) && !type.kind().element().textual();
+    }
+
     /** Whether a type of a greater {@link #resolution} would have kept more. */
     static boolean isRounded(String text, Object value, Type type) {
         try {

@@ -44,6 +44,7 @@ public final class Sink implements AutoCloseable {
     private final Catalog catalog;
     private final Map<String, Target> targets = new LinkedHashMap<>();
     private final Map<Target, InheritedRows> inherited = new HashMap<>();
+    private final Set<Target> takenOver = new HashSet<>();
     private final Optional<Rejects> rejects;
     private final LagClock clock;
     private Register.Entry entry;
@@ -142,10 +143,8 @@ public final class Sink implements AutoCloseable {
     /** True if the table lacks only the values of hidden columns. It then counts as lacking them until {@link #endFill}. */
     public boolean beginFill(Target target) {
         List<String> added = addedColumns(target);
-        List<String> hidden =
-                target.hiddenColumns().stream().map(target.columnNames()::get).toList();
         if (!added.isEmpty()
-                && hidden.containsAll(added)
+                && target.hiddenNames().containsAll(added)
                 && widenedColumns(target).isEmpty()) {
             filling.add(target);
         }
@@ -276,13 +275,10 @@ public final class Sink implements AutoCloseable {
     }
 
     /** Keeps a record in the table of rejects, or stops the source if it has none. */
-    public void reject(String place, String record, Unreadable why) {
-        Rejects table = rejects.orElseThrow(() -> Halt.stopped(describe(place, why)));
+    public void reject(Target target, String place, String record, Unreadable why) {
+        target.requireRejectable(place, why);
+        Rejects table = rejects.orElseThrow(() -> why.stopAt(place));
         batch.addReject(table.row(name(), place, record, why.getMessage()));
-    }
-
-    private static String describe(String place, Unreadable why) {
-        return "cannot read the record at %s: %s".formatted(place, why.getMessage());
     }
 
     /** The row with this one's key, after all that has been added. It is for columns that a change leaves out. */
@@ -460,6 +456,7 @@ public final class Sink implements AutoCloseable {
     public void commit(Object position) {
         requireNoObjection();
         Optional<Inheritance> left = record().inheritance().flatMap(this::settle);
+        takeOverWrittenTables();
         write(
                 record().advance(
                                 position,
@@ -473,6 +470,27 @@ public final class Sink implements AutoCloseable {
         filling.removeAll(filled);
         filled.forEach(target -> unfilled.remove(target.table().store().id()));
         rollBack();
+    }
+
+    /**
+     * Another source may have followed a table before, and would go on from its position if it were declared again. That is no longer true of
+     * the table once this one has written to it, so the other forgets the table first.
+     */
+    private void takeOverWrittenTables() {
+        for (Target target : targets.values()) {
+            if (!takenOver.contains(target)
+                    && batch.writes(target.table().store().id())) {
+                register.names().stream()
+                        .filter(other -> !other.equals(name()))
+                        .filter(other -> register.read(other)
+                                .record()
+                                .filter(record -> record.hasPositionFor(target.id()))
+                                .isPresent())
+                        .forEach(other ->
+                                register.update(other, record -> record.map(found -> found.withoutTable(target.id()))));
+                takenOver.add(target);
+            }
+        }
     }
 
     /** Gives what is left of it after this commit, or stops the source for good if that would lose some of its rows. */

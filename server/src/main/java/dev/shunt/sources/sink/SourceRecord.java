@@ -1,5 +1,6 @@
 package dev.shunt.sources.sink;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition;
@@ -47,6 +48,9 @@ public record SourceRecord(
         Optional<Map<String, String>> connectorSettings,
         Optional<Long> connectorFailedAtMillis,
         Optional<Inheritance> inheritance) {
+    /** The field in which each kind of position keeps its tables, by {@link Target#id}. */
+    private static final String TABLES = "tables";
+
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());
     }
@@ -126,6 +130,29 @@ public record SourceRecord(
         var draft = new RecordDraft(this);
         draft.columnNames = unread;
         draft.inheritance = Optional.of(Inheritance.WHOLE).filter(_ -> position.isPresent());
+        return draft.finish();
+    }
+
+    /** Whether its position, or the one before a reset, has the table with this {@link Target#id}. */
+    boolean hasPositionFor(int table) {
+        return position.or(() -> positionBeforeReset)
+                .filter(json -> Json.read(json, JsonNode.class).path(TABLES).has(Integer.toString(table)))
+                .isPresent();
+    }
+
+    /** As if it had never followed that table. */
+    SourceRecord withoutTable(int table) {
+        UnaryOperator<String> forget = json -> {
+            JsonNode tree = Json.read(json, JsonNode.class);
+            tree.withObjectProperty(TABLES).remove(Integer.toString(table));
+            return Json.write(tree);
+        };
+        var draft = new RecordDraft(this);
+        draft.position = position.map(forget);
+        draft.positionBeforeReset = positionBeforeReset.map(forget);
+        draft.columnNames = new HashMap<>(columnNames);
+        draft.columnNames.remove(table);
+        draft.staleRows = staleRows.map(stale -> stale.withoutTable(table));
         return draft.finish();
     }
 

@@ -58,8 +58,10 @@ public final class Target {
         defaults =
                 columns().stream().map(column -> column.defaultValue().value()).toArray();
         before.assumedScales().ifPresent(assumedScales::putAll);
-        rounded.putAll(before.rounded());
-        rounded.keySet().retainAll(columnNames());
+        for (ColumnDefinition column : columns()) {
+            before.roundingOf(column, matcher.namesOf(column.name()))
+                    .ifPresent(resolution -> rounded.put(column.name(), resolution));
+        }
         widenedSince(before).forEach(rounded::remove);
     }
 
@@ -112,6 +114,24 @@ public final class Target {
                 .toList();
     }
 
+    List<String> hiddenNames() {
+        return namesAt(hiddenColumns());
+    }
+
+    public List<String> namesAt(List<Integer> columns) {
+        return columns.stream().map(columnNames()::get).toList();
+    }
+
+    /**
+     * A change may be passed over only for what readers see of it. If it is unreadable just for hidden columns, this ends the run, and
+     * the next goes on without those.
+     */
+    public void requireRejectable(String place, Unreadable why) {
+        if (!why.columns().isEmpty() && hiddenNames().containsAll(why.columns())) {
+            throw why.stopAt(place);
+        }
+    }
+
     public List<Integer> hiddenSlots() {
         return hiddenColumns().stream().map(table.slots()::get).toList();
     }
@@ -129,7 +149,7 @@ public final class Target {
     }
 
     public List<String> keyNames() {
-        return keyColumns().stream().map(columnNames()::get).toList();
+        return namesAt(keyColumns());
     }
 
     /** Whether it declares no key, and so has a hidden one as its last column. */
@@ -140,6 +160,13 @@ public final class Target {
     /** A row of the columns' defaults, to be filled in. */
     public Object[] newRow() {
         return defaults.clone();
+    }
+
+    /** A copy of the row with only its key filled in. */
+    public Object[] onlyKeyOf(Object[] row) {
+        var key = new Object[row.length];
+        keyColumns().forEach(column -> key[column] = row[column]);
+        return key;
     }
 
     /** From PostgreSQL's text, or null. */
@@ -193,28 +220,33 @@ public final class Target {
         return scale;
     }
 
-    /** For rows of which it is not known. It leaves out texts, which can have lost only spaces, and are often widened. */
+    /** For rows of which it is not known. */
     public void assumeRounded() {
         for (ColumnDefinition column : columns()) {
-            if (Exactness.canRound(column.type())
-                    && !column.type().kind().element().textual()) {
+            if (Exactness.canLoseDigits(column.type())) {
                 rounded.put(column.name(), Exactness.resolution(column.type()));
             }
         }
     }
 
     InexactColumns inexactColumns() {
+        var originNames = new TreeMap<String, String>();
+        rounded.keySet()
+                .forEach(column ->
+                        matcher.namesOf(column).stream().findFirst().ifPresent(name -> originNames.put(column, name)));
         return new InexactColumns(
                 new TreeMap<>(rounded),
                 Set.of(),
-                Optional.<Map<String, Integer>>of(new TreeMap<>(assumedScales)).filter(scales -> !scales.isEmpty()));
+                Optional.<Map<String, Integer>>of(new TreeMap<>(assumedScales)).filter(scales -> !scales.isEmpty()),
+                Optional.of(originNames));
     }
 
     /** The columns that would now keep more of the values that they had rounded. */
     List<String> widenedSince(InexactColumns before) {
         return columns().stream()
-                .filter(column -> before.rounded().containsKey(column.name())
-                        && before.rounded().get(column.name()) < Exactness.resolution(column.type()))
+                .filter(column -> before.roundingOf(column, matcher.namesOf(column.name()))
+                        .filter(resolution -> resolution < Exactness.resolution(column.type()))
+                        .isPresent())
                 .map(ColumnDefinition::name)
                 .toList();
     }
@@ -230,8 +262,23 @@ public final class Target {
     public RowChange upsert(Object[] row) {
         try {
             return checked(encoder.upsert(row));
-        } catch (SqlException e) {
-            throw new Unreadable(e.getMessage());
+        } catch (SqlException | Unreadable e) {
+            var why = new Unreadable(e.getMessage());
+            throw !hiddenColumns().isEmpty() && fitsInSight(row) ? why.blaming(hiddenNames()) : why;
+        }
+    }
+
+    private boolean fitsInSight(Object[] row) {
+        List<Integer> hidden = hiddenColumns();
+        try {
+            var _ = new Target(live)
+                    .upsert(IntStream.range(0, row.length)
+                            .filter(column -> !hidden.contains(column))
+                            .mapToObj(column -> row[column])
+                            .toArray());
+            return true;
+        } catch (Unreadable _) {
+            return false;
         }
     }
 

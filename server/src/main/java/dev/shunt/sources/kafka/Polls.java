@@ -1,0 +1,67 @@
+package dev.shunt.sources.kafka;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.header.Header;
+
+/**
+ * Polls a consumer for a number of bytes. Kafka's own limits count compressed bytes, and 8 MB of those can be gigabytes of records. But the
+ * consumer inflates only the records that a poll returns, so it is asked for a few at a time.
+ */
+final class Polls {
+    /** The consumer's {@code max.poll.records}. */
+    static final int RECORDS_AT_A_TIME = 16;
+
+    static final long MOST_BYTES = 4 << 20;
+
+    /** What a record takes in the heap beyond its bytes. */
+    private static final int OVERHEAD_BYTES = 200;
+
+    private Polls() {}
+
+    /**
+     * Gives what is at hand, until that is {@code enoughBytes}. Records that begin beyond twice as much are left in Kafka, and are
+     * fetched again.
+     */
+    static ConsumerRecords<byte[], byte[]> take(Consumer<byte[], byte[]> consumer, Duration timeout, long enoughBytes) {
+        var taken = new HashMap<TopicPartition, List<ConsumerRecord<byte[], byte[]>>>();
+        var next = new HashMap<TopicPartition, OffsetAndMetadata>();
+        long bytes = 0;
+        ConsumerRecords<byte[], byte[]> few;
+        do {
+            few = consumer.poll(taken.isEmpty() ? timeout : Duration.ZERO);
+            next.putAll(few.nextOffsets());
+            for (TopicPartition partition : few.partitions()) {
+                for (ConsumerRecord<byte[], byte[]> record : few.records(partition)) {
+                    if (bytes >= 2 * enoughBytes) {
+                        next.put(partition, new OffsetAndMetadata(record.offset(), record.leaderEpoch(), ""));
+                        consumer.seek(partition, next.get(partition));
+                        break;
+                    }
+                    taken.computeIfAbsent(partition, _ -> new ArrayList<>()).add(record);
+                    bytes += bytesOf(record);
+                }
+            }
+        } while (!few.isEmpty() && bytes < enoughBytes);
+        return new ConsumerRecords<>(taken, next);
+    }
+
+    private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
+        long bytes = OVERHEAD_BYTES + lengthOf(record.key()) + lengthOf(record.value());
+        for (Header header : record.headers()) {
+            bytes += OVERHEAD_BYTES + lengthOf(header.value());
+        }
+        return bytes;
+    }
+
+    private static long lengthOf(byte[] bytes) {
+        return bytes == null ? 0 : bytes.length;
+    }
+}
