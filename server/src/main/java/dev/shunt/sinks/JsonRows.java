@@ -5,6 +5,8 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.shunt.algebra.Field;
 import dev.shunt.expression.builtin.Jsons;
+import dev.shunt.value.ArrayValue;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import dev.shunt.value.Zone;
 import java.io.ByteArrayOutputStream;
@@ -12,6 +14,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Writes some columns of a view's rows as a JSON object, each as {@code to_jsonb} gives it in UTC. */
@@ -31,6 +34,13 @@ final class JsonRows {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** Whether rows that differ in these columns never give the same text. SQL's NULL and JSON's null do. */
+    boolean keepsValuesApart() {
+        return IntStream.of(columns)
+                .mapToObj(column -> fields.get(column).type().kind().element())
+                .noneMatch(kind -> kind == Type.Kind.JSON || kind == Type.Kind.JSONB);
     }
 
     /** The view's columns are the row's last. */
@@ -59,7 +69,22 @@ final class JsonRows {
             case BigDecimal number -> out.writeNumber(number.toPlainString());
             case String text when !isJson -> out.writeString(text);
             case Object other ->
-                out.writeRawValue(Jsons.of(other, isJson, Zone.UTC).text(Zone.UTC));
+                out.writeRawValue(
+                        isJson
+                                ? textOfJson(other)
+                                : Jsons.of(other, false, Zone.UTC).text(Zone.UTC));
+        }
+    }
+
+    /** {@code json} holds values that {@code jsonb} cannot, such as an escaped zero byte. Those are written as they are. */
+    private static String textOfJson(Object value) {
+        if (value instanceof ArrayValue array) {
+            return array.elements().stream().map(JsonRows::textOfJson).collect(Collectors.joining(", ", "[", "]"));
+        }
+        try {
+            return Jsons.of(value, true, Zone.UTC).text(Zone.UTC);
+        } catch (SqlException _) {
+            return (String) value;
         }
     }
 }

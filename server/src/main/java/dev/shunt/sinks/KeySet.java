@@ -5,6 +5,7 @@ import dev.shunt.database.ScratchMap;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.subscription.Bookmark;
 import java.math.BigInteger;
+import java.util.function.Consumer;
 import java.util.function.Function;
 
 /** The keys that a view has, for a sink that has to check that they are unique. */
@@ -37,6 +38,14 @@ final class KeySet implements AutoCloseable {
         long count = rows + (before == null ? 0 : new BigInteger(before).longValue());
         counts.put(key, BigInteger.valueOf(count).toByteArray());
         return count;
+    }
+
+    void forEachRepeated(Consumer<byte[]> action) {
+        counts.forEach((key, count) -> {
+            if (new BigInteger(count).longValue() > 1) {
+                action.accept(key);
+            }
+        });
     }
 
     @Override

@@ -1,7 +1,6 @@
 package dev.shunt.sinks;
 
 import dev.shunt.admin.Expectation;
-import dev.shunt.admin.Json;
 import dev.shunt.admin.SinkSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.algebra.Field;
@@ -17,6 +16,7 @@ import dev.shunt.subscription.Bookmark;
 import dev.shunt.subscription.Feeds;
 import dev.shunt.subscription.OtherChangelogException;
 import dev.shunt.subscription.Subscription;
+import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
@@ -28,6 +28,7 @@ import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.apache.kafka.clients.admin.TopicDescription;
 
 /**
  * One run of a sink, which ends only by throwing or by being stopped. It turns a subscription's changes into upserts and tombstones.
@@ -38,20 +39,13 @@ import java.util.stream.IntStream;
 final class SinkRun {
     private static final Duration LONGEST_TRANSACTION = Duration.ofSeconds(1);
 
-    /** Brokers forget a group's offsets after a week without a commit. */
-    private static final Duration NOTE_INTERVAL = Duration.ofMinutes(1);
+    /** An idle sink commits too. That keeps its position from expiring, and tells it if the topic was created again or taken over. */
+    private static final Duration NOTE_INTERVAL = Duration.ofSeconds(5);
 
     /** In a map of keys that may be owed a tombstone, those that are not. */
     private static final byte[] SETTLED = {};
 
     private static final byte[] RETRACTED = {1};
-
-    /**
-     * @param form names all that decides which records the changes become
-     * @param mark absent while the topic is made equal to a snapshot
-     * @param records those of the next position that are in the topic too
-     */
-    record Note(String form, Optional<String> mark, long records) {}
 
     private final Database database;
     private final Feeds feeds;
@@ -64,6 +58,10 @@ final class SinkRun {
     private final JsonRows keys;
     private final JsonRows values;
     private final String form;
+    private final Ownership ownership;
+
+    /** Set as the run begins. */
+    private Note.Claim claim;
 
     private Optional<Bookmark> mark = Optional.empty();
     private long recordsAfterMark;
@@ -76,7 +74,14 @@ final class SinkRun {
 
     private long checkedVersion;
 
-    SinkRun(Database database, Feeds feeds, Supplier<Journal> journal, SinkRunner runner, SinkTopic topic) {
+    SinkRun(
+            Database database,
+            Feeds feeds,
+            Supplier<Journal> journal,
+            SinkRunner runner,
+            SinkTopic topic,
+            Ownership ownership) {
+        this.ownership = ownership;
         this.database = database;
         this.feeds = feeds;
         this.journal = journal;
@@ -102,17 +107,19 @@ final class SinkRun {
     }
 
     void run() {
-        Optional<Note> note = topic.takeOver().map(text -> Json.read(text, Note.class));
-        note.filter(last -> last.form.equals(form)).ifPresent(last -> {
-            mark = last.mark.map(Bookmark::parse);
-            recordsToSkip = mark.isPresent() ? last.records : 0;
+        Optional<Note> note = takeOver();
+        note.filter(last -> last.form().equals(form)).ifPresent(last -> {
+            mark = last.mark().map(Bookmark::parse);
+            recordsToSkip = mark.isPresent() ? last.records() : 0;
         });
         try (var changes = new Subscription(database, feeds, spec.view(), mark)) {
             if (!changes.fields().equals(fields)) {
                 throw Halt.restarting("its view has other columns");
             }
             if (mark.isEmpty()) {
-                copy(changes, note.isPresent() || runner.sink().resetAtMillis() > 0);
+                copy(changes, note.isPresent());
+            } else if (!note.flatMap(Note::claim).equals(Optional.of(claim))) {
+                commit();
             }
             while (!runner.isStopped()) {
                 sendPosition(changes);
@@ -127,21 +134,28 @@ final class SinkRun {
         }
     }
 
+    /** It looks first, so that a sink which has to stop does not fence the topic's owner. */
+    private Optional<Note> takeOver() {
+        TopicDescription described = topic.describe();
+        ownership.requireNoOtherOwner(topic.peek(described), form);
+        Optional<Note> note = topic.takeOver(described);
+        ownership.requireNoOtherOwner(note, form);
+        claim = ownership.claim(
+                note,
+                form,
+                described.topicId().toString(),
+                described.partitions().size(),
+                System.currentTimeMillis());
+        return note;
+    }
+
     /** Sends only what differs between the topic and a snapshot, so it can be cut short and done again. */
-    private void copy(Subscription changes, boolean ownsTopic) {
+    private void copy(Subscription changes, boolean hasNote) {
         runner.show(State.COPYING, "comparing its topic with its view");
         try (ScratchMap inTopic = newMap()) {
-            topic.readAll((key, value) -> {
-                if (!ownsTopic) {
-                    throw Halt.stopped(
-                            "its topic already holds records; name an empty one, or run shunt reset-sink to replace them with the view's rows");
-                }
-                inTopic.put(key, value == null ? SETTLED : digest(value));
-            });
+            readTopic(inTopic, hasNote);
             Object[] row = next(changes);
-            // Only the mark says which version this is, but it is none later than the live one.
-            long version = journal.get().live().number();
-            checkKeysOf(version);
+            checkKeysOf(changes.versionOfLastRead());
             for (; !Subscription.isMark(row); row = next(changes)) {
                 byte[] key = keys.of(row);
                 byte[] value = values.of(row);
@@ -154,13 +168,43 @@ final class SinkRun {
                     send(key, value);
                 }
             }
-            if (present.isEmpty() && bookmarkOf(row).position().version() != version) {
-                throw Halt.restarting("its view was edited meanwhile");
-            }
             forEachUnsettled(inTopic, key -> send(key, null));
             reached(row);
         }
         commit();
+    }
+
+    /**
+     * Notes the digest of each key's value. A key that has a value outside its own partition gets a tombstone there, and its
+     * row is sent again after that, for consumers that keep one map of all partitions.
+     */
+    private void readTopic(ScratchMap inTopic, boolean hasNote) {
+        try (ScratchMap strays = newMap()) {
+            topic.readAll((partition, key, value) -> {
+                if (!hasNote) {
+                    ownership.requireReset();
+                }
+                if (key != null && partition == partitionOf(key)) {
+                    inTopic.put(key, value == null ? SETTLED : digest(value));
+                } else if (key != null) {
+                    byte[] place = ByteBuffer.allocate(Integer.BYTES + key.length)
+                            .putInt(partition)
+                            .put(key)
+                            .array();
+                    strays.put(place, value == null ? SETTLED : RETRACTED);
+                }
+            });
+            forEachUnsettled(strays, place -> {
+                byte[] key = Arrays.copyOfRange(place, Integer.BYTES, place.length);
+                // This one goes first, so that a copy which is cut short here still sends the row again.
+                send(key, null);
+                send(ByteBuffer.wrap(place).getInt(), key, null);
+                inTopic.put(key, SETTLED);
+            });
+        }
+        if (topic.uncommitted() > 0) {
+            commit();
+        }
     }
 
     private void sendPosition(Subscription changes) {
@@ -233,10 +277,18 @@ final class SinkRun {
         return row;
     }
 
+    private int partitionOf(byte[] key) {
+        return SinkTopic.partitionOf(key, claim.partitions());
+    }
+
     private void send(byte[] key, byte[] value) {
+        send(partitionOf(key), key, value);
+    }
+
+    private void send(int partition, byte[] key, byte[] value) {
         if (++recordsAfterMark > recordsToSkip) {
             begunAtNanos = topic.uncommitted() == 0 ? System.nanoTime() : begunAtNanos;
-            topic.send(key, value);
+            topic.send(partition, key, value);
             if (hasPassed(LONGEST_TRANSACTION, begunAtNanos)) {
                 commit();
             }
@@ -245,8 +297,9 @@ final class SinkRun {
 
     private void commit() {
         long records = topic.uncommitted();
-        topic.commit(
-                Json.write(new Note(form, mark.map(Bookmark::toString), Math.max(recordsAfterMark, recordsToSkip))));
+        topic.commit(new Note(
+                form, mark.map(Bookmark::toString), Math.max(recordsAfterMark, recordsToSkip), Optional.of(claim)));
+        ownership.claimed();
         runner.count(records);
         committedAtNanos = System.nanoTime();
     }
@@ -258,7 +311,8 @@ final class SinkRun {
         }
         checkedVersion = version;
         GraphVersion live = journal.get().live();
-        boolean proven = live.number() == version
+        boolean proven = keys.keepsValuesApart()
+                && live.number() == version
                 && live.dataflow().outputs().stream()
                         .filter(output -> output.view().equals(spec.view())
                                 && output.fields().equals(fields.subList(Subscription.VALUES, fields.size())))
@@ -273,6 +327,7 @@ final class SinkRun {
             mark.ifPresent(at -> {
                 try (Changelog log = database.changelog(spec.view())) {
                     set.load(log, at, spec.view(), keys::of);
+                    set.forEachRepeated(this::stopAtRepeated);
                 }
             });
         }
@@ -280,10 +335,14 @@ final class SinkRun {
 
     private void requireNew(byte[] key) {
         if (present.isPresent() && present.get().add(key, 1) > 1) {
-            throw Halt.stopped(
-                    "two rows of %s have the key %s; mend the rows and run shunt reset-sink, or declare another key"
-                            .formatted(spec.view(), new String(key, StandardCharsets.UTF_8)));
+            stopAtRepeated(key);
         }
+    }
+
+    private void stopAtRepeated(byte[] key) {
+        throw Halt.stopped(
+                "two rows of %s have the key %s; mend the rows and run shunt reset-sink, or declare another key"
+                        .formatted(spec.view(), new String(key, StandardCharsets.UTF_8)));
     }
 
     /** It bounds its own memory. */

@@ -45,12 +45,22 @@ public final class SinkRunners implements SinkHost {
                 runners.remove(name).stop();
             }
         }
-        wanted.forEach((name, sink) -> runners.computeIfAbsent(
+        // A sink may come with its view, which cannot be read until the swap has been published.
+        if (ledger.state().journal().swapping().isEmpty()) {
+            wanted.forEach((name, sink) -> runners.computeIfAbsent(name, _ -> start(name, sink)));
+        }
+    }
+
+    private SinkRunner start(String name, DeclaredSink sink) {
+        var ownership = new Ownership(
+                ledger.state().journal().graphId().orElseThrow(),
                 name,
-                _ -> SinkRunner.start(name, sink, runner -> {
-                    try (var topic = new SinkTopic(sink.spec().kafka())) {
-                        new SinkRun(database, feeds, () -> ledger.state().journal(), runner, topic).run();
-                    }
-                })));
+                sink.resetAtMillis(),
+                System.currentTimeMillis());
+        return SinkRunner.start(name, sink, runner -> {
+            try (var topic = new SinkTopic(sink.spec().kafka())) {
+                new SinkRun(database, feeds, () -> ledger.state().journal(), runner, topic, ownership).run();
+            }
+        });
     }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.sinks;
 
+import dev.shunt.admin.Json;
 import dev.shunt.admin.SinkSpec;
 import dev.shunt.sources.kafka.ClientSettings;
 import dev.shunt.sources.sink.Halt;
@@ -10,11 +11,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
-import java.util.function.BiConsumer;
+import java.util.concurrent.ExecutionException;
+import org.apache.kafka.clients.admin.Admin;
+import org.apache.kafka.clients.admin.DescribeTopicsOptions;
+import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -22,9 +26,14 @@ import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerConfig;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.apache.kafka.common.KafkaException;
+import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
+import org.apache.kafka.common.utils.Utils;
 
 /**
  * A topic, as one run of its sink writes it. Each transaction also commits a note of how far the sink has come, as the metadata of a
@@ -34,6 +43,8 @@ final class SinkTopic implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final String topic;
+    private final String group;
+    private final Admin admin;
     private final Consumer<byte[], byte[]> consumer;
     private final Producer<byte[], byte[]> producer;
     private boolean inTransaction;
@@ -41,7 +52,7 @@ final class SinkTopic implements AutoCloseable {
 
     SinkTopic(SinkSpec.Topic spec) {
         topic = spec.topic();
-        String id = "shunt-sink-" + topic;
+        group = "shunt-sink-" + topic;
         var properties = new Properties();
         properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, PATIENCE.toMillis());
         properties.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
@@ -49,8 +60,8 @@ final class SinkTopic implements AutoCloseable {
         properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
         spec.propertiesFile().ifPresent(file -> ClientSettings.load(file, properties));
         properties.put(ProducerConfig.BOOTSTRAP_SERVERS_CONFIG, spec.brokers());
-        properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, id);
-        properties.put(ConsumerConfig.GROUP_ID_CONFIG, id);
+        properties.put(ProducerConfig.TRANSACTIONAL_ID_CONFIG, group);
+        properties.put(ConsumerConfig.GROUP_ID_CONFIG, group);
         properties.put(ConsumerConfig.ENABLE_AUTO_COMMIT_CONFIG, false);
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
@@ -64,32 +75,69 @@ final class SinkTopic implements AutoCloseable {
             consumer.close(CloseOptions.timeout(Duration.ZERO));
             throw refused;
         }
+        try {
+            // It refuses a timeout that is shorter than that of one request, so each call names its own.
+            properties.remove(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG);
+            admin = ClientSettings.open(properties, Admin::create);
+        } catch (Halt refused) {
+            closeProducerAndConsumer();
+            throw refused;
+        }
+    }
+
+    /** The topic that has the name now. */
+    TopicDescription describe() {
+        var options = new DescribeTopicsOptions().timeoutMs((int) PATIENCE.toMillis());
+        return await(admin.describeTopics(Set.of(topic), options).allTopicNames())
+                .get(topic);
+    }
+
+    /** A recent note. It disturbs no writer, and waits for none. */
+    Optional<Note> peek(TopicDescription described) {
+        var options = new ListConsumerGroupOffsetsOptions().timeoutMs((int) PATIENCE.toMillis());
+        return noteIn(await(admin.listConsumerGroupOffsets(group, options).partitionsToOffsetAndMetadata()), described);
     }
 
     /** Fences every earlier writer, and gives the last note that one of them committed. */
-    Optional<String> takeOver() {
-        if (partitions().isEmpty()) {
-            throw Halt.retrying("there is no topic " + topic);
-        }
+    Optional<Note> takeOver(TopicDescription described) {
         producer.initTransactions();
-        return Optional.ofNullable(consumer.committed(Set.of(notePlace())).get(notePlace()))
-                .map(OffsetAndMetadata::metadata)
-                .filter(note -> !note.isEmpty());
+        return noteIn(consumer.committed(Set.of(notePlace())), described);
     }
 
-    /** Gives the key and the value of each committed record that has a key. A key's come in their order. */
-    void readAll(BiConsumer<byte[], byte[]> reader) {
-        List<TopicPartition> partitions = partitions();
+    private Optional<Note> noteIn(Map<TopicPartition, OffsetAndMetadata> offsets, TopicDescription described) {
+        return Optional.ofNullable(offsets.get(notePlace()))
+                .map(OffsetAndMetadata::metadata)
+                .filter(text -> !text.isEmpty())
+                .map(text -> Json.read(text, Note.class))
+                .filter(note -> isOf(described, note));
+    }
+
+    private static boolean isOf(TopicDescription described, Note note) {
+        return note.claim().stream()
+                .allMatch(claim -> claim.topicId().equals(described.topicId().toString()));
+    }
+
+    /** Where Kafka's producers put a key by default, in a topic of so many partitions. */
+    static int partitionOf(byte[] key, int partitions) {
+        return Utils.toPositive(Utils.murmur2(key)) % partitions;
+    }
+
+    interface Reader {
+        /** The key or the value may be null. */
+        void accept(int partition, byte[] key, byte[] value);
+    }
+
+    /** Gives each committed record, in the order of its partition. */
+    void readAll(Reader reader) {
+        List<TopicPartition> partitions = describe().partitions().stream()
+                .map(each -> new TopicPartition(topic, each.partition()))
+                .toList();
         consumer.assign(partitions);
         consumer.seekToBeginning(partitions);
         var ends = new HashMap<>(consumer.endOffsets(partitions));
         while (!ends.isEmpty()) {
             ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(200));
-            for (ConsumerRecord<byte[], byte[]> each : records) {
-                if (each.key() != null) {
-                    reader.accept(each.key(), each.value());
-                }
-            }
+            records.forEach(each -> reader.accept(each.partition(), each.key(), each.value()));
             if (records.isEmpty()) {
                 // A poll does not say that the brokers are away, and this does.
                 consumer.endOffsets(partitions);
@@ -100,10 +148,10 @@ final class SinkTopic implements AutoCloseable {
     }
 
     /** A value of null is a tombstone. */
-    void send(byte[] key, byte[] value) {
+    void send(int partition, byte[] key, byte[] value) {
         begin();
         // If it fails, so does the commit.
-        var _ = producer.send(new ProducerRecord<>(topic, key, value));
+        var _ = producer.send(new ProducerRecord<>(topic, partition, key, value));
         uncommitted++;
     }
 
@@ -111,10 +159,14 @@ final class SinkTopic implements AutoCloseable {
         return uncommitted;
     }
 
-    void commit(String note) {
+    /** Commits nothing to a topic that has been created again, as that lacks the earlier records. */
+    void commit(Note note) {
+        if (!isOf(describe(), note)) {
+            throw Halt.restarting("its topic was deleted and created again");
+        }
         begin();
         producer.sendOffsetsToTransaction(
-                Map.of(notePlace(), new OffsetAndMetadata(0, note)), consumer.groupMetadata());
+                Map.of(notePlace(), new OffsetAndMetadata(0, Json.write(note))), consumer.groupMetadata());
         producer.commitTransaction();
         inTransaction = false;
         uncommitted = 0;
@@ -131,16 +183,30 @@ final class SinkTopic implements AutoCloseable {
         return new TopicPartition(topic, 0);
     }
 
-    private List<TopicPartition> partitions() {
-        return consumer.partitionsFor(topic).stream()
-                .map(each -> new TopicPartition(topic, each.partition()))
-                .toList();
+    private <T> T await(KafkaFuture<T> answer) {
+        try {
+            return answer.get();
+        } catch (InterruptedException e) {
+            throw new InterruptException(e);
+        } catch (ExecutionException failure) {
+            throw failure.getCause() instanceof UnknownTopicOrPartitionException
+                    ? Halt.retrying("there is no topic " + topic)
+                    : new KafkaException(failure.getCause());
+        }
     }
 
     /** The clients throw if they are closed by an interrupted thread. */
     @Override
     public void close() {
         var _ = Thread.interrupted();
+        try {
+            closeProducerAndConsumer();
+        } finally {
+            admin.close(Duration.ZERO);
+        }
+    }
+
+    private void closeProducerAndConsumer() {
         try {
             producer.close(Duration.ZERO);
         } finally {

@@ -102,6 +102,11 @@ public final class Subscription implements AutoCloseable {
         return (Long) row[DIFF] == 0;
     }
 
+    /** During the snapshot, it is the version of the graph that the snapshot's mark will name. */
+    public long versionOfLastRead() {
+        return admittedVersion;
+    }
+
     public boolean isAtMark() {
         return atMark;
     }
