@@ -1,4 +1,4 @@
-# A second dbt source of one name turned the first one's models to an empty table (U3)
+# A second dbt source of one name turned the first one's models to an empty table (U3, N-O3)
 
 **Found by** an independent test of the command line in a team's use (model-run).
 
@@ -9,4 +9,6 @@
 **Fix.** `RelationNames` refuses until one of the two has `keep_schema`. The same happened when a source gained `keep_schema`, or kept its schema and that changed.
 So a live model is never turned from a live table to a new one that differs only in its schema.
 
-**Tests.** Two in `DbtProjectTest`. **Cost.** Such a project needs one line of `meta`.
+An independent test of the operator's tools (model-run) found that a new source also took the bare name of a live *model*. Only a live table now counts.
+
+**Tests.** Three in `DbtProjectTest`. **Cost.** Such a project needs one line of `meta`.

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.Stream;
@@ -22,9 +23,13 @@ public final class DbtProject {
 
     private final Path folder;
     private final String name;
+    /** Whether the manifest is not where dbt wrote it, so that the project may be of another commit. */
+    private final boolean isDetached;
+
     private final Map<String, ManifestNode> nodes = new TreeMap<>();
 
-    private DbtProject(Path folder, JsonNode manifest) {
+    private DbtProject(Path folder, JsonNode manifest, boolean isDetached) {
+        this.isDetached = isDetached;
         this.folder = folder;
         this.name = manifest.path("metadata").path("project_name").asText();
         Stream.of("nodes", "sources")
@@ -40,7 +45,7 @@ public final class DbtProject {
         if (!Files.exists(manifest)) {
             throw new IOException(folder + " is a dbt project without target/manifest.json. Run dbt compile first.");
         }
-        var project = new DbtProject(folder, read(manifest));
+        var project = new DbtProject(folder, read(manifest), false);
         project.requireCurrent();
         return project;
     }
@@ -48,7 +53,11 @@ public final class DbtProject {
     public static DbtProject ofManifest(Path manifest) throws IOException {
         Path beside = manifest.resolveSibling("");
         Path above = beside.resolve("..").normalize();
-        return new DbtProject(Files.exists(above.resolve(PROJECT_FILE)) ? above : beside, read(manifest));
+        boolean inProject = Files.exists(above.resolve(PROJECT_FILE));
+        return new DbtProject(
+                inProject ? above : beside,
+                read(manifest),
+                !(inProject && manifest.toAbsolutePath().endsWith("target/manifest.json")));
     }
 
     /** Where the paths of {@link #graph} start from. */
@@ -58,6 +67,16 @@ public final class DbtProject {
 
     /** The whole desired graph, given the live one. */
     public List<SourceFile> graph(List<SourceFile> live, Consumer<String> warnings) throws IOException {
+        return graph(live, warnings, false);
+    }
+
+    /** The same for a project that stands for an earlier commit, whose seeds may have been edited since. */
+    public List<SourceFile> earlierGraph(List<SourceFile> live, Consumer<String> warnings) throws IOException {
+        return graph(live, warnings, isDetached);
+    }
+
+    private List<SourceFile> graph(List<SourceFile> live, Consumer<String> warnings, boolean doubtsSeeds)
+            throws IOException {
         var names = new RelationNames(nodes.values(), WrittenDefinition.allIn(live));
         nodes.replaceAll((_, node) -> names.named(node));
         ofType("model")
@@ -73,7 +92,15 @@ public final class DbtProject {
         var files = new ArrayList<>(tables.files());
         var indexes = new ModelIndexes(warnings);
         for (ManifestNode seed : ofType("seed")) {
-            files.add(ModelGrants.addTo(Seeds.view(seed, fileOf(seed)), seed, warnings));
+            SourceFile view = doubtsSeeds
+                    ? Seeds.asCompiled(seed, fileOf(seed), live)
+                    : Seeds.view(
+                            seed,
+                            fileOf(seed)
+                                    .orElseThrow(() -> new IOException(
+                                            "The rows of " + seed.label() + " are not in the manifest, and there is no "
+                                                    + rootOf(seed).resolve(seed.path()) + ".")));
+            files.add(ModelGrants.addTo(view, seed, warnings));
             indexes.collect(seed, files.getLast());
         }
         var models = new Models(
@@ -173,15 +200,16 @@ public final class DbtProject {
     }
 
     /** {@code root_path} is a path on the machine that compiled the project, so it comes last. */
-    private Path fileOf(ManifestNode seed) throws IOException {
-        Path root = isOwn(seed) || name.isEmpty()
-                ? folder
-                : folder.resolve("dbt_packages").resolve(seed.text("package_name"));
-        return Stream.of(root, Path.of(seed.text("root_path")))
+    private Optional<Path> fileOf(ManifestNode seed) {
+        return Stream.of(rootOf(seed), Path.of(seed.text("root_path")))
                 .map(start -> start.resolve(seed.path()))
                 .filter(Files::isRegularFile)
-                .findFirst()
-                .orElseThrow(() -> new IOException("The rows of " + seed.label()
-                        + " are not in the manifest, and there is no " + root.resolve(seed.path()) + "."));
+                .findFirst();
+    }
+
+    private Path rootOf(ManifestNode seed) {
+        return isOwn(seed) || name.isEmpty()
+                ? folder
+                : folder.resolve("dbt_packages").resolve(seed.text("package_name"));
     }
 }

@@ -1,5 +1,10 @@
 package dev.shunt.dbt;
 
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
 import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
@@ -31,6 +36,34 @@ record SeedColumn(String type, List<String> values) {
 
     /** Commas between thousands, or between lakhs and crores. */
     private static final Pattern GROUPED = Pattern.compile("[1-9]\\d{0,2}(,\\d{2,3})*,\\d{3}(\\.\\d*)?");
+
+    /** Throws if a value is too long, as an INSERT would. The view's CAST would cut it short. */
+    static SeedColumn declared(String type, List<String> fields, String place) throws IOException {
+        Type bound;
+        try {
+            bound = new GraphReader()
+                    .read(List.of(new SourceFile(
+                            "column_types", "CREATE VIEW v AS SELECT CAST(NULL AS %s) AS c".formatted(type))))
+                    .views()
+                    .getFirst()
+                    .fields()
+                    .getFirst()
+                    .type();
+        } catch (SqlException noType) {
+            throw new IOException("%s: cannot use the type %s: %s".formatted(place, type, noType.getMessage()), noType);
+        }
+        for (String field : fields) {
+            try {
+                var _ = ValueText.parse(isNull(field) ? null : field, bound);
+            } catch (SqlException unfit) {
+                throw new IOException(
+                        "%s, \"%s\": %s. Mend the value, or the seed's column_types."
+                                .formatted(place, field, unfit.getMessage()),
+                        unfit);
+            }
+        }
+        return new SeedColumn(type, fields);
+    }
 
     /** Throws if a comma may be a decimal one: dbt would read {@code 1,5} as 15. */
     static SeedColumn inferred(List<String> fields, String place) throws IOException {

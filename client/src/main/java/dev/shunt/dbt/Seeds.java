@@ -7,16 +7,24 @@ import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.GraphFolder;
+import dev.shunt.codec.Sha256;
+import dev.shunt.sql.text.GraphText;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Turns a seed into a view of constants, so that its rows are planned, swapped in and reverted with the models. */
 final class Seeds {
+    private static final String CHECKSUM_COMMENT = " -- sha256 of the seed: ";
+
     private Seeds() {}
 
     static SourceFile view(ManifestNode seed, Path file) throws IOException {
@@ -31,11 +39,12 @@ final class Seeds {
             List<String> fields = rows.isEmpty()
                     ? List.of("")
                     : rows.stream().map(row -> row.get(column)).toList();
+            String place = file + ", column " + header.get(column);
             JsonNode declared = seed.config("column_types").path(header.get(column));
             columns.add(
                     declared.isTextual()
-                            ? new SeedColumn(declared.asText(), fields)
-                            : SeedColumn.inferred(fields, file + ", column " + header.get(column)));
+                            ? SeedColumn.declared(declared.asText(), fields, place)
+                            : SeedColumn.inferred(fields, place));
         }
         String casts = IntStream.range(0, header.size())
                 .mapToObj(column -> "  CAST(column%d AS %s) AS %s"
@@ -48,8 +57,47 @@ final class Seeds {
                 .collect(Collectors.joining(",\n"));
         return new SourceFile(
                 seed.path() + ".sql",
-                "CREATE MATERIALIZED VIEW %s AS SELECT\n%s\nFROM (VALUES\n%s\n) AS seed%s;\n"
-                        .formatted(seed.sqlName(), casts, values, rows.isEmpty() ? " WHERE FALSE" : ""));
+                "CREATE MATERIALIZED VIEW %s AS SELECT\n%s\nFROM (VALUES\n%s\n) AS seed%s;%s\n"
+                        .formatted(
+                                seed.sqlName(),
+                                casts,
+                                values,
+                                rows.isEmpty() ? " WHERE FALSE" : "",
+                                CHECKSUM_COMMENT
+                                        + checksumOf(GraphFolder.textOf(file).strip())));
+    }
+
+    /**
+     * The seed as it was when its manifest was made. A manifest has only the checksum of its rows, so if the file has been
+     * edited since, they are known only if the live view was made from them.
+     */
+    static SourceFile asCompiled(ManifestNode seed, Optional<Path> file, List<SourceFile> live) throws IOException {
+        String checksum = seed.json().path("checksum").path("checksum").asText();
+        if (file.isPresent()) {
+            String text = GraphFolder.textOf(file.get());
+            // Versions of dbt differ in whether they strip it.
+            if (checksum.equals(checksumOf(text.strip())) || checksum.equals(checksumOf(text))) {
+                return view(seed, file.get());
+            }
+        }
+        // Or the edit is live already, as when a command is run again.
+        Optional<String> edited = file.isPresent()
+                ? Optional.of(checksumOf(GraphFolder.textOf(file.get()).strip()))
+                : Optional.empty();
+        return new GraphText(live.stream()
+                        .filter(each -> each.path().equals(seed.path() + ".sql"))
+                        .toList())
+                .get(seed.name())
+                .filter(view -> Stream.concat(Stream.of(checksum), edited.stream())
+                        .anyMatch(known -> view.trailing().contains(CHECKSUM_COMMENT + known + "\n")))
+                .map(view -> new SourceFile(view.path(), view.sql() + ";\n"))
+                .orElseThrow(() -> new IOException(
+                        "The earlier manifest does not hold the rows of %s, and no file has its checksum. In its place, give a compiled checkout of the earlier project."
+                                .formatted(seed.label())));
+    }
+
+    private static String checksumOf(String text) {
+        return Sha256.of(text.getBytes(StandardCharsets.UTF_8));
     }
 
     private static List<List<String>> read(ManifestNode seed, Path file) throws IOException {
@@ -58,9 +106,16 @@ final class Seeds {
         try (MappingIterator<List<String>> reader = new CsvMapper()
                 .readerForListOf(String.class)
                 .with(schema)
-                .withFeatures(CsvParser.Feature.WRAP_AS_ARRAY, CsvParser.Feature.SKIP_EMPTY_LINES)
+                .withFeatures(CsvParser.Feature.WRAP_AS_ARRAY, CsvParser.Feature.EMPTY_UNQUOTED_STRING_AS_NULL)
                 .readValues(GraphFolder.textOf(file).replaceFirst("^\uFEFF", ""))) {
-            List<List<String>> lines = reader.readAll();
+            // Jackson's own skipping of empty lines would also take the spaces that begin any other line.
+            List<List<String>> lines = reader.readAll().stream()
+                    .filter(line ->
+                            line.size() > 1 || line.stream().anyMatch(field -> field != null && !field.matches(" +")))
+                    .map(line -> line.stream()
+                            .map(field -> Objects.requireNonNullElse(field, ""))
+                            .toList())
+                    .toList();
             requireRectangular(lines, file, schema.getColumnSeparator());
             return lines;
         }

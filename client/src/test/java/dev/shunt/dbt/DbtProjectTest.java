@@ -12,7 +12,9 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.client.GraphFolder;
+import dev.shunt.codec.Sha256;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.text.GraphText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -299,6 +301,55 @@ class DbtProjectTest {
         source("orders").withObject("/config/meta").put("keep_schema", true);
 
         assertThatThrownBy(() -> graph(live)).hasMessageContaining("a new, empty table raw.raw_orders");
+    }
+
+    @Test
+    void aNewSourceDoesNotTakeTheNameOfALiveModel() throws IOException {
+        model("customers").put("alias", "raw_orders");
+
+        assertThat(graph("CREATE VIEW raw_orders AS SELECT 1 AS one").tables())
+                .extracting(TableDefinition::name)
+                .contains("raw.raw_orders")
+                .doesNotContain("raw_orders");
+    }
+
+    @Test
+    void aSeedKeepsItsLeadingSpacesAndSkipsEmptyLines() throws IOException {
+        Files.writeString(project.resolve("seeds/countries.csv"), "\ncode,country\r\n  DE,Germany\r\n\r\n  \n,\n\n");
+
+        assertThat(view("countries").sql()).contains("(VALUES\n  ('  DE', 'Germany'),\n  (NULL, NULL)\n)");
+    }
+
+    @Test
+    void aValueThatIsTooLongForASeedsTypeIsRefused() throws IOException {
+        Files.writeString(project.resolve("seeds/countries.csv"), "code,country\nAUT,Austria\n");
+        manifest.withObject("/nodes/seed.teashop.countries/config/column_types").put("code", "varchar(2)");
+
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("countries.csv", "AUT", "too long");
+    }
+
+    @Test
+    void anEarlierManifestDoesNotTakeASeedThatWasEditedSince() throws IOException {
+        Path file = project.resolve("seeds/countries.csv");
+        Files.writeString(file, "code,country\nDE,Old");
+        manifest.withObject("/nodes/seed.teashop.countries/checksum").put("checksum", Sha256.of(file));
+        Path state = Files.createDirectory(project.resolve("state")).resolve("manifest.json");
+        var earlier = DbtProject.ofManifest(Files.writeString(state, manifest.toString()));
+        List<SourceFile> live = earlier.earlierGraph(List.of(), warnings::add);
+
+        Files.writeString(file, "code,country\nDE,New");
+
+        assertThat(new GraphText(earlier.earlierGraph(live, warnings::add))
+                        .sqlOf("countries")
+                        .orElseThrow())
+                .contains("Old");
+        List<SourceFile> edited = earlier.graph(List.of(), warnings::add);
+        assertThat(GraphText.editsBetween(earlier.earlierGraph(edited, warnings::add), edited))
+                .as("the same apply, run again")
+                .isEmpty();
+        Files.writeString(file, "code,country\nDE,Third");
+        assertThatThrownBy(() -> earlier.earlierGraph(edited, warnings::add))
+                .hasMessageContainingAll("seed countries", "checkout");
     }
 
     private String asApplied() throws IOException {

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -25,12 +26,21 @@ public record GraphInput(
 
     /** {@code live} is asked only for a dbt project, whose sources may name tables that it does not define. */
     public static GraphInput read(Path graph, Supplier<List<SourceFile>> live) throws IOException {
+        return read(graph, live, false);
+    }
+
+    /** The same for the definitions that an edit started from. */
+    public static GraphInput readEarlier(Path graph, Supplier<List<SourceFile>> live) throws IOException {
+        return read(graph, live, true);
+    }
+
+    private static GraphInput read(Path graph, Supplier<List<SourceFile>> live, boolean earlier) throws IOException {
         if (!Files.exists(graph)) {
             throw new IOException("There is no file or folder " + graph + ".");
         }
         if (Files.isDirectory(graph)) {
             return Files.exists(graph.resolve(DbtProject.PROJECT_FILE))
-                    ? of(DbtProject.inFolder(graph), live)
+                    ? of(DbtProject.inFolder(graph), live, earlier)
                     : new GraphInput(graph, GraphFolder.read(graph));
         }
         String name = graph.getFileName().toString();
@@ -42,13 +52,16 @@ public record GraphInput(
                     Map.of());
         }
         if (name.endsWith(".json")) {
-            return of(DbtProject.ofManifest(graph), live);
+            return of(DbtProject.ofManifest(graph), live, earlier);
         }
         throw new IOException(graph + " is not a folder, a .sql file, a dbt manifest or a saved plan.");
     }
 
-    private static GraphInput of(DbtProject project, Supplier<List<SourceFile>> live) throws IOException {
-        List<SourceFile> sources = project.graph(live.get(), warning -> System.err.println("Warning: " + warning));
+    private static GraphInput of(DbtProject project, Supplier<List<SourceFile>> live, boolean earlier)
+            throws IOException {
+        Consumer<String> warnings = warning -> System.err.println("Warning: " + warning);
+        List<SourceFile> sources =
+                earlier ? project.earlierGraph(live.get(), warnings) : project.graph(live.get(), warnings);
         return new GraphInput(project.folder(), sources, Optional.empty(), project.tags());
     }
 }
