@@ -53,7 +53,7 @@ final class LookupCoverage {
             var key = new Key(
                     source.sides().get(host).store(),
                     lookup.key().stream()
-                            .map(part -> Expressions.substitute(part, values))
+                            .map(part -> overItsStore(part, values))
                             .toList());
             Optional<String> fault = faultOf(lookup, key);
             if (fault.isPresent()) {
@@ -63,6 +63,22 @@ final class LookupCoverage {
             sides.addAll(Collections.nCopies(lookup.side().columns().size(), side));
         }
         return Optional.empty();
+    }
+
+    /**
+     * While a column is being widened, one source passes it on to keys of both versions, which read it as VARCHAR(5) and as
+     * VARCHAR(9), say. The values are the same, and each formula is computed by the type that it gives the column itself.
+     */
+    private static Expression overItsStore(Expression part, List<Expression> values) {
+        return Expressions.replaceLeaves(part, leaf -> {
+            if (!(leaf instanceof Expression.Column read)) {
+                return leaf;
+            }
+            Expression value = values.get(read.index());
+            return value instanceof Expression.Column stored
+                    ? new Expression.Column(stored.index(), read.type())
+                    : value;
+        });
     }
 
     private Optional<String> faultOf(Source.Lookup lookup, Key key) {

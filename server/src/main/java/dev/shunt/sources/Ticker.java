@@ -30,6 +30,7 @@ import org.slf4j.LoggerFactory;
  */
 final class Ticker implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(Ticker.class);
+    private static final int MISSES_BETWEEN_WARNINGS = 10;
 
     private final Database database;
     private final Catalog.Writable table;
@@ -60,9 +61,11 @@ final class Ticker implements AutoCloseable {
     private void run() {
         var logged = new TreeSet<Long>();
         boolean knowsLog = false;
+        int missed = 0;
         while (!Thread.currentThread().isInterrupted()) {
             try {
                 tick(logged, System.currentTimeMillis() / 1000 * 1_000_000);
+                missed = 0;
                 // This fails until the table is live, so earlier coordinators' ticks are deleted only then.
                 if (!knowsLog) {
                     readInto(logged);
@@ -70,6 +73,9 @@ final class Ticker implements AutoCloseable {
                 }
             } catch (SqlException failure) {
                 LOG.debug("the clock missed a second", failure);
+                if (++missed % MISSES_BETWEEN_WARNINGS == 0) {
+                    LOG.warn("the time in views has missed {} ticks in a row: {}", missed, failure.getMessage());
+                }
             }
             LockSupport.parkNanos(TimeUnit.MILLISECONDS.toNanos(1000 - System.currentTimeMillis() % 1000));
         }

@@ -13,6 +13,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.Refusal;
+import dev.shunt.rehearsal.FallbackPlanner;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.value.SqlException;
 import java.util.List;
@@ -33,8 +34,7 @@ final class OfflinePlanner {
     /** Gives what is wrong with the definitions, if anything. */
     Optional<Problem> assumeLive(List<SourceFile> sources) {
         try {
-            Plan plan = planner.plan(
-                    live, sources, new PlanOptions(false, false, false, Optional.empty()), firstFreeNumber);
+            Plan plan = plan(sources, new PlanOptions(false, false, false, Optional.empty()));
             live = plan.next();
             firstFreeNumber = plan.nextFreeNumber();
             return Optional.empty();
@@ -55,7 +55,7 @@ final class OfflinePlanner {
 
     Explanation explain(PlanRequest request) {
         try {
-            Plan plan = planner.plan(live, request.sources(), request.options(), firstFreeNumber);
+            Plan plan = plan(request.sources(), request.options());
             return new Explanation(
                     new PlanReply(
                             Optional.empty(),
@@ -72,6 +72,10 @@ final class OfflinePlanner {
         } catch (SqlException | Refusal failure) {
             return Explanation.withoutPlan(PlanReply.of(problemOf(failure), live.number()));
         }
+    }
+
+    private Plan plan(List<SourceFile> sources, PlanOptions options) {
+        return FallbackPlanner.plan(planner, live, sources, each -> each.plan(live, sources, options, firstFreeNumber));
     }
 
     private static Problem problemOf(RuntimeException failure) {

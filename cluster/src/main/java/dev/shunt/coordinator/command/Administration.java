@@ -16,6 +16,7 @@ import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;
 import dev.shunt.coordinator.migration.Reversals;
 import dev.shunt.coordinator.migration.SetAsideRebuilds;
+import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToCoordinator;
@@ -29,9 +30,13 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Answers the command line. Each command but {@code vitals} first has the log confirm this coordinator, so no answer is stale. */
 public final class Administration {
+    private static final Logger LOG = LoggerFactory.getLogger(Administration.class);
+
     private final LeaderTerm term;
     private final Map<String, Function<String, CompletableFuture<?>>> handlers = new HashMap<>();
 
@@ -70,13 +75,21 @@ public final class Administration {
                         failure -> CompletableFuture.failedFuture(explain(command, Futures.cause(failure))));
     }
 
-    /** A request whose parts do not go together fails where they are used. A gateway would take that for our loss, and ask again. */
-    private static Throwable explain(ToCoordinator.Command command, Throwable failure) {
+    /** A gateway takes any failure but a {@code SqlException} for our loss, and asks again. So only those that may pass stay as they are. */
+    static Throwable explain(ToCoordinator.Command command, Throwable failure) {
+        if (failure instanceof SqlException || Faults.mayPass(failure)) {
+            return failure;
+        }
+        LOG.warn("shunt.{} failed", command.name(), failure);
+        // A request whose parts do not go together fails where they are used.
         return failure instanceof NullPointerException || failure instanceof IllegalArgumentException
                 ? new SqlException(
                         SqlState.INVALID_PARAMETER_VALUE,
                         "shunt.%s cannot use this request: %s".formatted(command.name(), failure))
-                : failure;
+                : new SqlException(
+                        SqlState.INTERNAL_ERROR,
+                        "shunt.%s failed: %s. The coordinator's log has more; please report it"
+                                .formatted(command.name(), failure));
     }
 
     private CompletableFuture<?> dispatch(String name, String json) {

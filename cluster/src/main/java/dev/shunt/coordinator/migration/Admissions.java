@@ -40,6 +40,7 @@ import dev.shunt.planner.Precautions;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.reuse.Shortcut;
+import dev.shunt.rehearsal.FallbackPlanner;
 import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.rehearsal.RehearsingPlanner.Rehearsed;
 import dev.shunt.rehearsal.WrongView;
@@ -438,9 +439,12 @@ public final class Admissions {
             return CompletableFuture.completedFuture(Optional.empty());
         }
         Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.PATCH, Shortcut.RECOMPUTE));
-        Plan plan = term.ledger()
-                .setAside()
-                .plan(unpatched, journal, planned.plan().next().sources(), request.options())
+        List<SourceFile> sources = planned.plan().next().sources();
+        Plan plan = FallbackPlanner.plan(
+                        unpatched,
+                        journal.live(),
+                        sources,
+                        each -> term.ledger().setAside().plan(each, journal, sources, request.options()))
                 .withObstacle(Set.of(ChangeClass.GREEN), "so many rows differ that a patch would take longer");
         return rule(candidate(journal, plan, budgetOf(request)), Look.CLOSE, Duration.ZERO)
                 .thenApply(ruling -> Optional.of(ruling.forecast)
@@ -481,7 +485,9 @@ public final class Admissions {
     }
 
     private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {
-        Plan plan = term.ledger().setAside().plan(planner, journal, sources, options);
+        SetAsides setAside = term.ledger().setAside();
+        Plan plan = FallbackPlanner.plan(
+                planner, journal.live(), sources, each -> setAside.plan(each, journal, sources, options));
         return new SinkEffects(term.ledger().sinks(), journal.live(), plan).checked();
     }
 

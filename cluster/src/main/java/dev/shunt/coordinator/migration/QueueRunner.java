@@ -4,13 +4,13 @@ import dev.shunt.admin.Problem;
 import dev.shunt.admin.RestoreFence;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.epoch.SemanticsKeeper;
+import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.loop.Futures;
-import dev.shunt.value.SqlException;
 import java.util.HashSet;
 import java.util.Optional;
 import java.util.Set;
@@ -135,7 +135,7 @@ public final class QueueRunner {
     /** Trouble with the cluster passes. A bug would be met again for ever, with others queued behind. */
     private static CompletableFuture<Admission> refuseIfBroken(Throwable failure) {
         Throwable cause = Futures.cause(failure);
-        if (cause instanceof SqlException) {
+        if (Faults.mayPass(cause)) {
             return CompletableFuture.failedFuture(cause);
         }
         LOG.error("could not plan a queued migration", cause);

@@ -24,6 +24,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -85,7 +86,7 @@ record SpotCheckRun(
                     .flatMap(view -> inWords(view, outcomes.get(view)))
                     .findFirst();
             if (difference.isEmpty() && trouble.isPresent()) {
-                throw new IllegalStateException(trouble.get());
+                throw new CompletionException(trouble.get());
             }
             List<String> undecided = names.stream()
                     .filter(view -> outcomes.getOrDefault(view, new SpotCheck.Outcome.Undecided())

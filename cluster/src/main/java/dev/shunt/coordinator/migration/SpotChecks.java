@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
@@ -9,6 +10,9 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.VersionReader;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import dev.shunt.work.WorkFailure;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -135,11 +139,25 @@ public final class SpotChecks {
                 failure -> {
                     LOG.warn("could not compare the views of migration {} on real keys", plan.migration(), failure);
                     if (attempts.merge(plan, 1, Integer::sum) == MOST_ATTEMPTS) {
-                        undecided.put(plan.migration(), run.names());
-                        passed.add(plan);
+                        giveUp(plan, run, failure);
                     }
                     term.loop().schedule(LeaderTerm.TICK, () -> underWay.remove(plan));
                 });
+    }
+
+    /** A fault or a limit says nothing of the new views. Any other failure would also meet whoever reads them. */
+    private void giveUp(PlanId plan, SpotCheckRun run, Throwable failure) {
+        boolean isLimit = failure instanceof WorkFailure
+                || (failure instanceof SqlException refusal && refusal.state() != SqlState.INTERNAL_ERROR);
+        if (isLimit || Faults.mayPass(failure)) {
+            undecided.put(plan.migration(), run.names());
+            passed.add(plan);
+        } else {
+            differences.put(
+                    plan,
+                    "reading the new %s keeps failing: %s. This is a bug in Shunt; please report it"
+                            .formatted(String.join(", ", run.names()), failure));
+        }
     }
 
     private void rollBack(PlanId plan) {

@@ -1,12 +1,17 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.QueuedMigration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** Tells whether a migration would keep its window if it began again after a rebuild that is queued. */
 final class WindowSlack {
+    private static final Logger LOG = LoggerFactory.getLogger(WindowSlack.class);
+
     /** The window is promised, and the rebuild may be followed by another, so all the bounds must fit this many times. */
     private static final int MARGIN = 2;
 
@@ -59,6 +64,14 @@ final class WindowSlack {
                         rebuildSeconds = admitted.forecast().estimate().upperSeconds();
                     }
                 },
-                _ -> {});
+                failure -> {
+                    LOG.warn(
+                            "could not estimate migration {}, so none with a window makes way for it yet",
+                            rebuild.id(),
+                            failure);
+                    if (Faults.mayPass(failure) && estimated == rebuild.id()) {
+                        estimated = 0;
+                    }
+                });
     }
 }

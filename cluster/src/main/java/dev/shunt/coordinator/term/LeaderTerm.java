@@ -22,16 +22,22 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One coordinator's time in office, and the means that all its parts share. */
 public final class LeaderTerm {
     public static final Duration TICK = Duration.ofMillis(50);
+
+    private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
 
     private final long number;
     private final Surroundings surroundings;
     private final Runnable review;
     private boolean ended;
     private boolean reviewDue;
+    /** So that one which comes at each tick is logged once. */
+    private String lastFailure = "";
 
     public LeaderTerm(long number, Surroundings surroundings, Runnable review) {
         this.number = number;
@@ -134,7 +140,13 @@ public final class LeaderTerm {
 
     /** For a step whose effect shows in the ledger, so that it is simply decided again if it had none. */
     public void afterwards(CompletableFuture<?> future, Runnable action) {
-        await(future, _ -> action.run(), _ -> loop().schedule(TICK, action));
+        await(future, _ -> action.run(), failure -> {
+            if (!Faults.mayPass(failure) && !failure.toString().equals(lastFailure)) {
+                lastFailure = failure.toString();
+                LOG.warn("a step of the coordinator failed, and will be decided again", failure);
+            }
+            loop().schedule(TICK, action);
+        });
     }
 
     public void wake() {
