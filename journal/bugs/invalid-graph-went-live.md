@@ -7,6 +7,6 @@
 **Cause.** A footprint took a view's inputs from its normal form, and the merge was not bound. Backup and restore bound the whole graph just to learn the tables' columns.
 
 **Fix.** The footprint has every name in the edited texts, so the drop waits and is then refused. What footprints cannot see, [the check before the swap](unchecked-merge-stopped-the-cluster.md) does.
-Backup and restore use the `ValidPart` of a graph. `restore` and `restore --check` name each definition that is left out.
+Backup, restore and the showing of a plan use the `ValidPart` of a graph. `restore` and `restore --check` name each definition that is left out.
 
-**Tests.** `MergedSwapTest`, `InvalidGraphBackupTest`. **Cost.** None.
+**Tests.** `MergedSwapTest`, `InvalidGraphBackupTest`, `InvalidLiveGraphTest`. **Cost.** None.

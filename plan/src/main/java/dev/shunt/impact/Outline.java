@@ -3,6 +3,7 @@ package dev.shunt.impact;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.Lineage;
@@ -13,6 +14,8 @@ import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.sql.text.ValidPart;
+import dev.shunt.value.SqlException;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,12 +41,23 @@ public final class Outline {
     /** What the reader and the normalizer remember of another version is not worked out again. */
     Outline(GraphVersion version, GraphReader reader, GraphNormalizer normalizer) {
         this.version = version.number();
-        WrittenDefinition.allIn(version.sources()).forEach(each -> written.put(each.name(), each));
-        Graph graph = reader.read(version.sources());
+        List<SourceFile> files = validPartOf(version.sources(), reader);
+        WrittenDefinition.allIn(files).forEach(each -> written.put(each.name(), each));
+        Graph graph = reader.read(files);
         graph.tables().forEach(this::add);
         normalizer
                 .normalize(version.catalog().tables(), graph.views(), new SharedGroups(_ -> false), Set.of())
                 .forEach(this::add);
+    }
+
+    /** The plan that mends an invalid live graph must be shown too. */
+    private static List<SourceFile> validPartOf(List<SourceFile> files, GraphReader reader) {
+        try {
+            var _ = reader.read(files);
+            return files;
+        } catch (SqlException invalid) {
+            return ValidPart.of(files).files();
+        }
     }
 
     public Lineage lineage() {
