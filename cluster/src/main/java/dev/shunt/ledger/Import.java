@@ -2,7 +2,9 @@ package dev.shunt.ledger;
 
 import dev.shunt.database.SourceOffset;
 import dev.shunt.transport.Endpoint;
+import dev.shunt.value.Since;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * A new cluster may begin with an import. {@link Step.BeginImport} gives it all but its rows, those come as ordinary writes,
@@ -24,6 +26,20 @@ public interface Import {
 
     record Request(Step step) {}
 
-    /** @param isSaved whether a recorded checkpoint holds all that has been written */
-    record Progress(Stage stage, List<SourceOffset> offsets, boolean isSaved) {}
+    /**
+     * @param isSaved whether a recorded checkpoint holds all that has been written
+     * @param version the number of the imported version, if {@link Step.BeginImport} may be taken again with a later one.
+     *     Release b213ac10 imported a graph without views under too low a number, and with no table that could be read
+     */
+    record Progress(
+            Stage stage,
+            List<SourceOffset> offsets,
+            boolean isSaved,
+            @Since(5) Optional<Long> version) {
+        public boolean isCorrectedBy(Step.BeginImport step) {
+            return stage == Stage.RUNNING
+                    && version.filter(number -> number < step.journal().live().number())
+                            .isPresent();
+        }
+    }
 }

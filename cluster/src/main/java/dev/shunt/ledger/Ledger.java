@@ -116,7 +116,10 @@ public final class Ledger implements LogApplier {
     }
 
     public synchronized Import.Progress importProgress() {
-        return new Import.Progress(importStage, transactions.sourceOffsetsAt(committed()), isSaved());
+        Optional<Long> version = state.shape()
+                .filter(shape -> shape.featureLevel() >= 5)
+                .map(_ -> state.journal().live().number());
+        return new Import.Progress(importStage, transactions.sourceOffsetsAt(committed()), isSaved(), version);
     }
 
     private boolean isSaved() {
@@ -534,6 +537,9 @@ public final class Ledger implements LogApplier {
     }
 
     private Verdict begin(Step.BeginImport step) {
+        if (importProgress().isCorrectedBy(step)) {
+            return moveTo(Optional.of(state.journalled(step.journal())));
+        }
         if (importStage != Import.Stage.AWAITED || state.journal().lastMigration() > 0) {
             return Verdict.VOID;
         }

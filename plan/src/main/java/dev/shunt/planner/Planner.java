@@ -129,7 +129,7 @@ public final class Planner {
                                 Set.of(),
                                 firstFreeNumber)
                         .plan(sources, stateOf(bare)));
-        return withOutputs(bare, GrantPlanning.addTo(plan, Grants.NONE, bound), Set.of());
+        return new OutputPlanning(bare, Set.of()).addTo(GrantPlanning.addTo(plan, Grants.NONE, bound), bound);
     }
 
     /** Plans no outputs. It is also for a version that is only a part of what {@code written} defines, and so has no sources of its own. */
@@ -169,8 +169,18 @@ public final class Planner {
                                 .orElse(plan),
                         firstFreeNumber);
             }
+            if (!live.unreadableTables().isEmpty()) {
+                return PlanValidator.validated(
+                        live,
+                        altering(live.unreadableTables(), "an upgrade had left it unreadable", plan),
+                        firstFreeNumber);
+            }
+            // Views that are added later go by the zone, so it needs a version of its own if nothing else changes.
             if (!zoneIn(written).equals(zoneIn(desired))) {
-                return PlanValidator.validated(live, ofZoneAlone(plan), firstFreeNumber);
+                return PlanValidator.validated(
+                        live,
+                        altering(List.of(Definition.TimeZone.NAME), "no table or view depends on it yet", plan),
+                        firstFreeNumber);
             }
         }
         return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());
@@ -180,16 +190,13 @@ public final class Planner {
         return new GraphText(sources).sqlOf(Definition.TimeZone.NAME);
     }
 
-    /** Views that are added later go by the zone, so it needs a version of its own if nothing else changes. */
-    private static Plan ofZoneAlone(Plan plan) {
-        var change = new TableChange(
-                Definition.TimeZone.NAME,
-                TableChange.Action.ALTER,
-                ChangeClass.METADATA,
-                "no table or view depends on it yet",
-                "",
-                List.of());
-        return new Plan(List.of(change), plan.transition(), plan.next(), plan.nextFreeNumber(), plan.work());
+    /** Names the changes of a plan that touches no state. */
+    private static Plan altering(List<String> names, String reason, Plan plan) {
+        List<TableChange> changes = names.stream()
+                .map(name ->
+                        new TableChange(name, TableChange.Action.ALTER, ChangeClass.METADATA, reason, "", List.of()))
+                .toList();
+        return new Plan(changes, plan.transition(), plan.next(), plan.nextFreeNumber(), plan.work());
     }
 
     /** Seldom needed, and so not remembered. */

@@ -48,7 +48,7 @@ final class Driver {
                 .filter(shard -> !Seed.isEmpty(seed.baseRows()) && !isDone(progress, PieceWriter.streamOf(shard)))
                 .boxed()
                 .toList();
-        if (progress.stage() == Import.Stage.AWAITED) {
+        if (progress.stage() == Import.Stage.AWAITED || progress.isCorrectedBy(seed.begin())) {
             take(coordinator, seed.begin());
             LOG.info("The graph, the users and the history are imported.");
         } else if (!shards.isEmpty()) {

@@ -202,7 +202,7 @@ final class Participant {
         canvass.close();
         rows.close();
         seed = Optional.empty();
-        while (!attempt(folder::clear)) {
+        while (!attempt(() -> ImportedTables.readEach(database)) || !attempt(folder::clear)) {
             LockSupport.parkNanos(POLL.toNanos());
         }
         LOG.info("The conversion is over, and this node's old files are gone. The views are being built.");

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 /**
  * After a change of {@link Semantics#version}, plans the whole live text again, by applying it as a person would. Views with stores
  * have been set aside and built again by then, so this is for those that are computed on read. They stay readable meanwhile.
+ * The same gives back the tables that a conversion has left unreadable.
  */
 public final class Replanning {
     private static final Logger LOG = LoggerFactory.getLogger(Replanning.class);
@@ -44,20 +45,23 @@ public final class Replanning {
     }
 
     public void review(boolean serving) {
-        if (busy
-                || !serving
-                || term.ledger()
-                        .semantics()
-                        .filter(Step.AdoptSemantics::inheritsPlans)
-                        .isEmpty()) {
+        Journal journal = term.state().journal();
+        if (busy || !serving || !isOutdated(journal)) {
             return;
         }
-        Journal journal = term.state().journal();
         if (hasGoneThrough(journal)) {
             finish();
         } else if (isDue(journal)) {
             begin(journal);
         }
+    }
+
+    private boolean isOutdated(Journal journal) {
+        return term.ledger()
+                        .semantics()
+                        .filter(Step.AdoptSemantics::inheritsPlans)
+                        .isPresent()
+                || !journal.live().unreadableTables().isEmpty();
     }
 
     private boolean hasGoneThrough(Journal journal) {
