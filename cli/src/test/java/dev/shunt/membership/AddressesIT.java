@@ -48,6 +48,7 @@ class AddressesIT {
         try (LocalCluster far = LocalCluster.start(folder.resolve("far"), 1)) {
             far.apply("CREATE TABLE t (id INT PRIMARY KEY);");
             var command = new ArrayList<>(far.commandOf(0));
+            command.remove("--first-start");
             far.close();
             Path copy = folder.resolve("copy");
             try (Stream<Path> files = Files.walk(far.folderOf(0))) {
@@ -89,6 +90,7 @@ class AddressesIT {
         String moved = "127.0.0.1:" + Ports.reserve(1);
         LocalCluster cluster = LocalCluster.start(folder, 1);
         var command = new ArrayList<>(cluster.commandOf(0));
+        command.remove("--first-start");
         cluster.close();
         command.set(command.indexOf("--peers") + 1, moved);
 

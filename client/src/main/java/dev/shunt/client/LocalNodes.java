@@ -4,6 +4,7 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.MembershipApi;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
+import dev.shunt.node.CheckedFile;
 import dev.shunt.node.NodeFolder;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.value.SqlState;
@@ -14,7 +15,6 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.sql.Statement;
@@ -87,6 +87,11 @@ public final class LocalNodes {
     public List<Integer> grow(LocalLayout layout, int nodes, Optional<String> memory)
             throws IOException, InterruptedException {
         LocalLayout grown = layout.grownTo(nodes);
+        for (int number = layout.nodes(); number < nodes; number++) {
+            if (!node(number).isInUse()) {
+                requireFree(layout.port() + number);
+            }
+        }
         try (var client = new AdminClient(layout.url())) {
             List<StatusApi.NodeStatus> known = client.status().nodes();
             for (StatusApi.NodeStatus node : known) {
@@ -178,7 +183,7 @@ public final class LocalNodes {
                 memory,
                 "--cores",
                 Integer.toString(layout.coresPerNode())));
-        if (!layout.started()) {
+        if (!layout.started() && !(layout.nodes() == 1 && node.hasLog())) {
             command.add("--first-start");
         }
         var process = new ProcessBuilder(command)
@@ -255,8 +260,7 @@ public final class LocalNodes {
 
     private void save(LocalLayout layout) throws IOException {
         Files.createDirectories(folder);
-        Path next = Files.writeString(folder.resolve("cluster.json.next"), Json.write(layout));
-        Files.move(next, layoutFile(), StandardCopyOption.ATOMIC_MOVE);
+        CheckedFile.replace(layoutFile(), Json.write(layout));
     }
 
     private Path layoutFile() {

@@ -26,7 +26,7 @@ public record CheckedFile(Path path) {
     }
 
     /** Replaces any file at once, and without a checksum. */
-    static void replace(Path file, String text) throws IOException {
+    public static void replace(Path file, String text) throws IOException {
         Path next = file.resolveSibling(file.getFileName() + ".next");
         Files.writeString(
                 next,

@@ -34,6 +34,10 @@ final class FoundingDiscovery implements FoundingSource {
     private final boolean startedEmpty;
     private final Map<NodeId, Founding> heard = new TreeMap<>();
     private Optional<Duration> endOfGrace = Optional.empty();
+    /** No cluster is founded before this time, which moves on for as long as some node that has one is heard. */
+    private Duration quietAt;
+
+    private boolean hasWarned;
     private volatile Founding own;
     private final CompletableFuture<Boolean> founded = new CompletableFuture<>();
 
@@ -49,10 +53,17 @@ final class FoundingDiscovery implements FoundingSource {
         this.clock = clock;
         this.save = save;
         firstVoters = settings.founding().firstVoters();
+        // Two founders may have lost their disks in a cluster that has grown to five, whose other nodes then call.
+        quietAt = clock.get().plus(firstVoters.size() == 2 ? GRACE : Duration.ZERO);
         own = saved;
         startedEmpty = saved instanceof Founding.Unknown;
         if (saved instanceof Founding.Unknown && settings.firstStart() && firstVoters.contains(settings.self())) {
             become(new Founding.Proposed(UUID.randomUUID().toString()));
+            if (hasGrown()) {
+                LOG.warn(
+                        "--peers names more nodes than --founders, so the cluster exists, and --first-start founds none."
+                                + " This node joins once most others are up, or when it is started without the flag.");
+            }
         }
         review();
     }
@@ -67,17 +78,21 @@ final class FoundingDiscovery implements FoundingSource {
         if (theirs.equals(Founding.VISITOR)) {
             return;
         }
-        if (settings.firstStart()
-                && settings.peers().stream().noneMatch(named -> named.id().equals(peer))) {
-            // Nodes that were added to the earlier cluster may still be running, and calling.
-            return;
+        if (theirs instanceof Founding.Known) {
+            quietAt = clock.get().plus(GRACE);
         }
-        Founding before = heard.put(peer, theirs);
-        if (heard.get(peer) instanceof Founding.Known && endOfGrace.isEmpty()) {
-            endOfGrace = Optional.of(clock.get().plus(GRACE));
+        // Nodes that were added to an earlier cluster may still be calling. They prevent a founding, but are not
+        // joined.
+        if (!settings.firstStart()
+                || settings.peers().stream().anyMatch(named -> named.id().equals(peer))) {
+            heard.put(peer, theirs);
+            if (theirs instanceof Founding.Known && endOfGrace.isEmpty()) {
+                endOfGrace = Optional.of(clock.get().plus(GRACE));
+            }
         }
         review();
-        if (own instanceof Founding.Proposed && theirs instanceof Founding.Known && !theirs.equals(before)) {
+        if (own instanceof Founding.Proposed && theirs instanceof Founding.Known && !hasWarned) {
+            hasWarned = true;
             LOG.warn(
                     "This node's folder is empty, but {} has a cluster, so none is founded. This node joins once most others"
                             + " have that cluster, or when it is started without --first-start."
@@ -117,6 +132,9 @@ final class FoundingDiscovery implements FoundingSource {
 
     /** It takes every first voter. A majority could be nodes that have lost their disks, while the rest still have the cluster. */
     private Optional<Founding.Known> foundWith(String token) {
+        if (hasGrown() || clock.get().compareTo(quietAt) < 0) {
+            return Optional.empty();
+        }
         var tokens = new TreeSet<>(Set.of(token));
         for (Founding theirs : heardFromFirstVoters()) {
             if (theirs instanceof Founding.Proposed proposed) {
@@ -124,6 +142,10 @@ final class FoundingDiscovery implements FoundingSource {
             }
         }
         return Optional.of(new Founding.Known(tokens)).filter(_ -> tokens.size() == firstVoters.size());
+    }
+
+    private boolean hasGrown() {
+        return settings.peers().size() > settings.founding().founders();
     }
 
     /** A founder never goes by a minority: that may be the earlier cluster's, while the other founders are yet to start. */

@@ -37,6 +37,11 @@ public record NodeFolder(Path path) {
         new FolderIdentity(this, settings).save(founding);
     }
 
+    /** Whether a node has begun a log here, as it does when it founds a cluster. */
+    public boolean hasLog() {
+        return Files.exists(log());
+    }
+
     /** The lock, unlike a process id, cannot be left over from a crash or a copy of the disk. */
     public boolean isInUse() throws IOException {
         if (!Files.exists(lockFile())) {
@@ -99,8 +104,9 @@ public record NodeFolder(Path path) {
         return data().resolve("shards");
     }
 
-    /** Takes the folder for this process. */
+    /** Takes the folder for this process, unless it has somebody else's files. */
     FileLock lock() throws IOException {
+        ForeignFiles.refuseIn(path);
         Files.createDirectories(path);
         FileChannel channel = FileChannel.open(
                 lockFile(), StandardOpenOption.CREATE, StandardOpenOption.READ, StandardOpenOption.WRITE);
@@ -119,6 +125,12 @@ public record NodeFolder(Path path) {
     /** Refuses a folder that belongs to another node, cluster or format. The caller holds the lock. */
     Founding claim(NodeSettings settings) throws IOException {
         Founding founding = new FolderIdentity(this, settings).verify();
+        if (settings.firstStart() && settings.peers().size() == 1 && founding instanceof Founding.Known) {
+            // No peer could stop it, so the flag must not stay in a script.
+            throw new IOException(("%s has a cluster already. Start this node without --first-start, which would found"
+                            + " a second, empty cluster whenever its disk is missing.")
+                    .formatted(path));
+        }
         if (settings.credentials().isPresent()) {
             closeToOthers();
         }

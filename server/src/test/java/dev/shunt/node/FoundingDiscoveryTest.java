@@ -129,6 +129,30 @@ class FoundingDiscoveryTest {
         assertThat(founder.hasFounded()).isCompletedWithValue(true);
     }
 
+    @Test
+    void theWipedFounderOfAClusterThatHasGrownJoinsIt() {
+        FoundingDiscovery wiped = start(Shapes.onHosts("a"), "abc", 0, true, Founding.UNKNOWN);
+        wiped.heard(new NodeId(1), CURRENT);
+        wiped.heard(new NodeId(2), CURRENT);
+
+        assertThat(wiped.own()).isEqualTo(CURRENT);
+        assertThat(wiped.hasFounded()).isCompletedWithValue(false);
+        assertThat(logsFormatted).isZero();
+    }
+
+    @Test
+    void twoWipedFoundersFoundNothingWhileNodesThatWereAddedCall() {
+        FoundingDiscovery wiped = start("ab", 0, true);
+        Founding other = start("ab", 1, true).own();
+        wiped.heard(new NodeId(1), other);
+        hearForLong(wiped, 3, CURRENT);
+        wiped.heard(new NodeId(1), other);
+        assertThat(wiped.hasFounded()).isNotDone();
+
+        hearForLong(wiped, 1, other);
+        assertThat(wiped.hasFounded()).isCompletedWithValue(true);
+    }
+
     private void hearForLong(FoundingDiscovery node, int peer, Founding theirs) {
         node.heard(new NodeId(peer), theirs);
         now = now.plus(FoundingDiscovery.GRACE);
@@ -144,12 +168,15 @@ class FoundingDiscoveryTest {
     }
 
     private FoundingDiscovery start(String hosts, int node, boolean firstStart, Founding saved) {
-        ClusterShape shape = Shapes.onHosts(hosts);
+        return start(Shapes.onHosts(hosts), hosts, node, firstStart, saved);
+    }
+
+    private FoundingDiscovery start(ClusterShape shape, String hosts, int node, boolean firstStart, Founding saved) {
         var settings = new NodeSettings(
                 Path.of("unused"),
                 new NodeId(node),
                 shape,
-                shape.peers(),
+                Shapes.onHosts(hosts).peers(),
                 "127.0.0.1",
                 Optional.empty(),
                 Optional.empty(),

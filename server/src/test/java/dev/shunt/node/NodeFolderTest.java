@@ -3,6 +3,7 @@ package dev.shunt.node;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.replica.files.Scratch;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.security.tls.CredentialsFolder;
 import dev.shunt.testing.Shapes;
@@ -123,6 +124,51 @@ class NodeFolderTest {
         new NodeFolder(path).claim(settings(path, "a", 0, Optional.of(credentials)));
         assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(path)))
                 .isEqualTo("rwx------");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"scratch/1/results.csv", "import/a.csv", "log/syslog", "users", "identity", "notes.txt"})
+    void aFolderWithSomebodysFilesIsRefusedAndLeftAsItWas(String name, @TempDir Path path) throws IOException {
+        Files.createDirectories(path.resolve(name).getParent());
+        Files.writeString(path.resolve(name), "mine");
+
+        assertThatThrownBy(new NodeFolder(path)::lock).hasMessageContaining("is no node's folder");
+        assertThat(path.toFile().list()).hasSize(1);
+        assertThat(path.resolve(name)).hasContent("mine");
+    }
+
+    @Test
+    void theRootOfANewDiskIsTakenAndStaysTheNodes(@TempDir Path path) throws IOException {
+        Files.createDirectory(path.resolve("lost+found"));
+        Files.createFile(path.resolve("node.log"));
+        new NodeFolder(path).lock().channel().close();
+        NodeFolder folder = used(path, "abc");
+        Path survey = Files.createDirectories(folder.scratch().resolve("survey"));
+
+        folder.lock().channel().close();
+        var _ = new Scratch(folder.scratch());
+        assertThat(survey).exists();
+    }
+
+    @Test
+    void aSoleNodeRefusesASecondFirstStart(@TempDir Path path) throws IOException {
+        ClusterShape shape = Shapes.onHosts("a");
+        var first = new NodeSettings(
+                path,
+                new NodeId(0),
+                shape,
+                shape.peers(),
+                "127.0.0.1",
+                Optional.empty(),
+                Optional.empty(),
+                true,
+                false,
+                false);
+        assertThat(new NodeFolder(path).claim(first)).isEqualTo(Founding.UNKNOWN);
+        NodeFolder folder = used(path, "a");
+
+        assertThatThrownBy(() -> folder.claim(first)).hasMessageContaining("without --first-start");
+        assertThat(folder.claim(settings(path, "a", 0))).isEqualTo(FOUNDING);
     }
 
     private static NodeFolder used(Path path, String hosts) throws IOException {

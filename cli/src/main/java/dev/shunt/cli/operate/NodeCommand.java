@@ -64,7 +64,8 @@ public final class NodeCommand implements Callable<Integer> {
     // journal/bugs/first-start-left-in-a-script.md.
     @Option(
             names = "--first-start",
-            description = "Found a new cluster if the folders of all its voters are empty. It changes no other start.")
+            description =
+                    "Found a new cluster if the folders of all its voters are empty. A sole node refuses it once it has one.")
     private boolean firstStart;
 
     @Option(

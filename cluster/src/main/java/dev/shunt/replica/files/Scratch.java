@@ -19,7 +19,10 @@ public final class Scratch {
         this.folder = folder;
         Disk.createFolder(folder);
         for (Path leftOver : Disk.list(folder)) {
-            Disk.delete(leftOver);
+            // Earlier releases also took folders that others use.
+            if (leftOver.getFileName().toString().matches("\\d+")) {
+                Disk.delete(leftOver);
+            }
         }
     }
 
