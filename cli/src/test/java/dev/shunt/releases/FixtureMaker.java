@@ -63,11 +63,16 @@ final class FixtureMaker {
             case OF_165E749 -> "165e749";
             case OF_40F579D, OF_3E0D3305_AT_LEVEL_1 -> "40f579d";
             case OF_3E0D3305 -> "3e0d3305";
+            case OF_B213AC10 -> "b213ac10";
         };
     }
 
     private boolean keepsFolders() {
         return fixture != ReleaseFixture.OF_165E749;
+    }
+
+    private boolean hasRunFiles() {
+        return fixture == ReleaseFixture.OF_B213AC10;
     }
 
     private Path launcher(String commit) {
@@ -239,7 +244,10 @@ final class FixtureMaker {
     /** Without the logs for people, which hold the paths of this machine. */
     private void archive() throws Exception {
         for (int node = 0; node < ReleaseFixture.NODES; node++) {
-            FolderAudit.check(cluster.folderOf(node));
+            FolderAudit.checkLogAndLoads(cluster.folderOf(node));
+            if (!hasRunFiles()) {
+                FolderAudit.checkBlocks(cluster.folderOf(node));
+            }
         }
         cluster.require(List.of(
                 "tar",
@@ -272,6 +280,9 @@ final class FixtureMaker {
             assertThat(cluster.json("upgrade").get("feature_level").asInt()).isOne();
         }
         cluster.shunt("backup", fixture.backup().toString());
+        if (hasRunFiles()) {
+            cluster.shunt("backup", fixture.fileBackup().toString(), "--files");
+        }
         var mapper = new ObjectMapper();
         JsonNode manifest =
                 mapper.readTree(fixture.backup().resolve("manifest.json").toFile());
@@ -286,7 +297,8 @@ final class FixtureMaker {
                 users,
                 sources,
                 cluster.json("history"),
-                cluster.status().path("migrations"));
+                cluster.status().path("migrations"),
+                hasRunFiles());
         assertThat(expected.sources().findValues("position")).hasSize(2).allMatch(JsonNode::isTextual);
         mapper.writerWithDefaultPrettyPrinter()
                 .writeValue(fixture.expectedFile().toFile(), expected);

@@ -28,7 +28,7 @@ final class FolderAudit {
 
     private FolderAudit() {}
 
-    static void check(Path node) throws IOException, RocksDBException {
+    static void checkLogAndLoads(Path node) throws IOException {
         assertThat(isTrimmed(node.resolve("log")))
                 .as("a snapshot in place of the log's start")
                 .isTrue();
@@ -36,6 +36,9 @@ final class FolderAudit {
                 .as("a tail of the log")
                 .isTrue();
         assertThat(find(node.resolve("loads"), _ -> true)).as("files of a load").isNotEmpty();
+    }
+
+    static void checkBlocks(Path node) throws IOException, RocksDBException {
         List<Path> databases = find(node.resolve("shards"), name -> name.equals("CURRENT"));
         assertThat(databases).hasSize(ReleaseFixture.SHARDS);
         for (Path current : databases) {

@@ -82,6 +82,12 @@ record FixtureChecks(LocalCluster cluster, ReleaseFixture.Expected expected) {
                     .as(source.getKey())
                     .isEqualTo(essenceOf(source.getValue()));
             SourceRecord record = Json.read(sources.get(source.getKey()).asText(), SourceRecord.class);
+            if (expected.ofTodaysFormat()) {
+                assertThat(record.inheritance())
+                        .as("what a source of today's format inherits")
+                        .isEmpty();
+                continue;
+            }
             assertThat(record.inheritance().orElseThrow().settled()).isEmpty();
             assertThat(record.columnNames().values())
                     .as("the columns that %s need not read again", source.getKey())

@@ -5,6 +5,7 @@ import dev.shunt.testing.ReleaseFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -20,6 +21,17 @@ class ReleasedBackupsIT {
 
             checks.contents(folder);
             checks.viewsFollowDeletions();
+        }
+    }
+
+    @Test
+    void soDoesOneOfFiles(@TempDir Path folder) throws IOException, SQLException {
+        try (var cluster = LocalCluster.start(folder, 1)) {
+            var checks = new FixtureChecks(cluster, ReleaseFixture.OF_B213AC10.expected());
+
+            checks.require("restore", ReleaseFixture.OF_B213AC10.fileBackup().toString());
+
+            checks.contents(folder);
         }
     }
 }

@@ -19,7 +19,9 @@ public enum ReleaseFixture {
     OF_40F579D("40f579d"),
     /** 40f579d founded it, and nobody ran {@code upgrade --finish}. */
     OF_3E0D3305_AT_LEVEL_1("3e0d3305-level-1"),
-    OF_3E0D3305("3e0d3305");
+    OF_3E0D3305("3e0d3305"),
+    /** Its folders open as they are. */
+    OF_B213AC10("b213ac10");
 
     public static final int NODES = 3;
     public static final int SHARDS = 4;
@@ -33,6 +35,7 @@ public enum ReleaseFixture {
      * @param sources as in a backup's manifest, with their positions
      * @param history as {@code shunt history --json} prints it
      * @param unfinished the held migration and the queued one, as in {@code shunt status --json}
+     * @param ofTodaysFormat whether nothing of it is converted
      */
     public record Expected(
             Map<String, TableChecksum> tables,
@@ -41,7 +44,8 @@ public enum ReleaseFixture {
             Map<String, String> users,
             JsonNode sources,
             JsonNode history,
-            JsonNode unfinished) {}
+            JsonNode unfinished,
+            boolean ofTodaysFormat) {}
 
     private final String folderName;
 
@@ -59,6 +63,11 @@ public enum ReleaseFixture {
 
     public Path backup() {
         return folder().resolve("backup");
+    }
+
+    /** Of {@code backup --files}, which b213ac10 was the first to have. */
+    public Path fileBackup() {
+        return folder().resolve("file-backup");
     }
 
     public Path expectedFile() {

@@ -35,7 +35,9 @@ class ReleasedFolderTest {
     Path temporary;
 
     @ParameterizedTest
-    @EnumSource(names = "OF_165E749", mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(
+            names = {"OF_165E749", "OF_B213AC10"},
+            mode = EnumSource.Mode.EXCLUDE)
     void everyTableHasItsRowsAndNoFileChanges(ReleaseFixture fixture) throws IOException {
         var folders = UnpackedFixture.of(fixture, temporary);
         Map<Path, String> before = folders.listing();
@@ -75,7 +77,9 @@ class ReleasedFolderTest {
     }
 
     @ParameterizedTest
-    @EnumSource(names = "OF_165E749", mode = EnumSource.Mode.EXCLUDE)
+    @EnumSource(
+            names = {"OF_165E749", "OF_B213AC10"},
+            mode = EnumSource.Mode.EXCLUDE)
     void theLogGivesUsersSourcesAndMigrations(ReleaseFixture fixture) throws IOException {
         var folders = UnpackedFixture.of(fixture, temporary);
         ReleaseFixture.Expected expected = fixture.expected();
