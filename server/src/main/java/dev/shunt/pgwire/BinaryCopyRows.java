@@ -6,6 +6,7 @@ import dev.shunt.pgwire.format.WireValues;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.Type;
 import java.io.DataInputStream;
 import java.io.EOFException;
@@ -21,6 +22,7 @@ final class BinaryCopyRows implements RowCursor {
     private static final byte[] SIGNATURE = "PGCOPY\n\377\r\n\0".getBytes(StandardCharsets.ISO_8859_1);
     private static final int TRAILER = -1;
     private static final int NULL = -1;
+    private static final long HEAP_PER_BYTE = 3;
 
     private final DataInputStream data;
     private final List<WireType> types;
@@ -69,6 +71,7 @@ final class BinaryCopyRows implements RowCursor {
             if (length != NULL) {
                 rowBytes += length;
                 require(length >= 0 && rowBytes <= Write.MAX_ROW_BYTES, "invalid field size");
+                Supervision.hold(rowBytes > Supervision.LARGE_CHARACTERS ? HEAP_PER_BYTE * length : 0);
                 var value = new byte[length];
                 data.readFully(value);
                 row[column] = WireValues.fromBinary(value, types.get(column));

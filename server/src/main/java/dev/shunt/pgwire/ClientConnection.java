@@ -33,8 +33,8 @@ final class ClientConnection implements Client {
     private final Frontend frontend;
     private final Backend backend;
     private final Replies replies;
-    private final PreparedStatements statements = new PreparedStatements();
     private final StatementMemory memory = new StatementMemory();
+    private final PreparedStatements statements = new PreparedStatements(memory.writes());
     private long warningsSent;
 
     ClientConnection(Line line) {
@@ -114,6 +114,7 @@ final class ClientConnection implements Client {
                                 ? session::endBatch
                                 : () -> simpleQuery(session, extended, message.readString()));
                 memory.messageEnded(extended.keptBytes() + session.keptBytes());
+                statements.batchEnded();
                 replies.ready(session);
             } else if (!skippingToSync) {
                 skippingToSync = !attempt(session, () -> handle(session, extended, message));

@@ -26,6 +26,9 @@ final class ExtendedProtocol {
     /** The worst is an array of small elements. */
     private static final long HEAP_PER_BOUND_BYTE = 16;
 
+    /** The message, and its texts. The parts of a large array are counted as they are read. */
+    private static final long HEAP_PER_WRITTEN_BYTE = 3;
+
     /** A graph is one text: the message, the text, and the files in it. A restore cannot send it in parts. */
     private static final long HEAP_PER_BYTE_OF_A_GRAPH = 4;
 
@@ -70,7 +73,12 @@ final class ExtendedProtocol {
         String name = message.readString();
         PreparedStatements.Entry entry = statements.get(message.readString());
         long parameterBytes = heapPerBoundByte(entry.statement()) * message.length();
-        memory.reserve(parameterBytes);
+        boolean isWrite = entry.statement().isWrite();
+        if (isWrite) {
+            session.makeRoomToWrite(entry.statement(), parameterBytes);
+        } else {
+            memory.reserve(parameterBytes);
+        }
         Arguments arguments = entry.parameters().read(message, formats(message));
         Formats resultFormats = formats(message);
         if (name.isEmpty()) {
@@ -90,8 +98,21 @@ final class ExtendedProtocol {
                         arguments,
                         resultFormats,
                         parameterBytes,
-                        () -> portals.remove(name)));
+                        () -> memory.writes().release(portals.remove(name))));
+        if (isWrite && !name.isEmpty()) {
+            keepOrClose(portals.get(name), parameterBytes + entry.bytes());
+        }
         backend.begin('2').end();
+    }
+
+    /** A portal keeps its statement alive, also once that has been closed. */
+    private void keepOrClose(Portal write, long bytes) {
+        try {
+            memory.writes().keep(write, bytes);
+        } catch (SqlException refusal) {
+            write.close();
+            throw refusal;
+        }
     }
 
     void describe(FrontendMessage message) {
@@ -166,7 +187,7 @@ final class ExtendedProtocol {
 
     private long heapPerBoundByte(Prepared statement) {
         if (statement.isWrite()) {
-            return 0;
+            return HEAP_PER_WRITTEN_BYTE;
         }
         boolean mayMigrate = statement.isProcedure()
                 && session.login()

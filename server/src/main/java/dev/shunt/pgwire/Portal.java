@@ -106,8 +106,9 @@ final class Portal implements AutoCloseable {
         spent = true;
     }
 
+    /** Writes are counted by {@link KeptWrites}. */
     long keptBytes() {
-        return statement.keptBytes() + parameterBytes;
+        return statement.isWrite() ? 0 : statement.keptBytes() + parameterBytes;
     }
 
     Formats formats() {

@@ -4,6 +4,7 @@ import dev.shunt.session.Prepared;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -15,9 +16,17 @@ final class PreparedStatements {
 
     record Entry(Prepared statement, StatementParameters parameters, long bytes) {}
 
+    private final KeptWrites writes;
     private final Map<String, Entry> byName = new HashMap<>();
     private long characters;
     private long keptBytes;
+
+    /** Whether the unnamed statement was a write for which there was no room after its batch. */
+    private boolean unnamedGivenUp;
+
+    PreparedStatements(KeptWrites writes) {
+        this.writes = writes;
+    }
 
     void add(String name, Prepared statement, StatementParameters parameters) {
         if (byName.containsKey(name)) {
@@ -31,12 +40,27 @@ final class PreparedStatements {
         }
         long bytes = statement.keptBytes()
                 + (long) Character.BYTES * name.length()
-                + (statement.isWrite() ? 0 : BYTES_PER_PARAMETER * parameters.count());
+                + BYTES_PER_PARAMETER * parameters.count();
+        if (statement.isWrite() && !name.isEmpty()) {
+            writes.keep(statement, bytes);
+        }
         byName.put(name, new Entry(statement, parameters, bytes));
-        keptBytes += bytes;
+        keptBytes += statement.isWrite() ? 0 : bytes;
         characters += statement.length();
     }
 
+    /** Until here, an unnamed write was covered by its transaction's memory. Most clients never use it again. */
+    void batchEnded() {
+        Entry unnamed = byName.get("");
+        if (unnamed != null
+                && unnamed.statement().isWrite()
+                && !writes.keepIfSpare(unnamed.statement(), unnamed.bytes())) {
+            removeIfPresent("");
+            unnamedGivenUp = true;
+        }
+    }
+
+    /** Without the writes. */
     long keptBytes() {
         return keptBytes;
     }
@@ -44,25 +68,25 @@ final class PreparedStatements {
     Entry get(String name) {
         Entry entry = byName.get(name);
         if (entry == null) {
-            throw missing(name);
+            throw name.isEmpty() && unnamedGivenUp ? KeptWrites.refusal() : missing(name);
         }
         return entry;
     }
 
     void removeIfPresent(String name) {
         Entry removed = byName.remove(name);
+        unnamedGivenUp &= !name.isEmpty();
         if (removed != null) {
             characters -= removed.statement().length();
-            keptBytes -= removed.bytes();
+            writes.release(removed.statement());
+            keptBytes -= removed.statement().isWrite() ? 0 : removed.bytes();
         }
     }
 
     /** Without a name, all of them. */
     void deallocate(Optional<String> name) {
         if (name.isEmpty()) {
-            byName.clear();
-            characters = 0;
-            keptBytes = 0;
+            List.copyOf(byName.keySet()).forEach(this::removeIfPresent);
         } else if (byName.containsKey(name.get())) {
             removeIfPresent(name.get());
         } else {

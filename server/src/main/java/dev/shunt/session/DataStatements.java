@@ -396,6 +396,10 @@ final class DataStatements {
                 : recent;
     }
 
+    void makeRoom(long bytes) {
+        transaction.makeRoom(bytes);
+    }
+
     private void makeRoomToBind(Prepared statement) {
         if (statement.sql().length() > LARGE_STATEMENT_CHARACTERS) {
             transaction.makeRoom(

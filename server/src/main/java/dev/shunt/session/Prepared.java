@@ -40,6 +40,7 @@ public final class Prepared {
 
     private final Command command;
     private final long parsedBytes;
+    private final LongConsumer reserve;
     private final Span text;
     /** Present for a query that needs the system tables: what is bound in its place, if it cannot be bound itself. */
     private final Optional<SystemQuery> systemQuery;
@@ -57,13 +58,17 @@ public final class Prepared {
     private SearchPath boundBy;
     private BoundStatement bound;
 
+    /** What the long constants of a bound query take beyond what its text was charged for. */
+    private long constantBytes;
+
     /** Whether that was before the earlier statements of its text had run, which may set another time zone. */
     private boolean boundAhead;
 
     /** The columns that the client has been told of, and may rely on from then on. */
     private List<Field> promisedFields;
 
-    private Prepared(Command command, Span text, List<Type> parameterTypes, long parsedBytes) {
+    private Prepared(Command command, Span text, List<Type> parameterTypes, long parsedBytes, LongConsumer reserve) {
+        this.reserve = reserve;
         this.parsedBytes = parsedBytes;
         this.text = text;
         this.command = command;
@@ -76,7 +81,7 @@ public final class Prepared {
 
     /**
      * The statements in a text, in order; never none. Parameters that are UNKNOWN have their types inferred. Before each is
-     * parsed, {@code reserve} is told how many bytes it will need, and may throw.
+     * parsed, and whenever a query is bound, {@code reserve} is told how many bytes it needs, and may throw.
      */
     public static List<Prepared> parse(String script, List<Type> parameterTypes, LongConsumer reserve) {
         var statements = new ArrayList<Prepared>();
@@ -84,14 +89,14 @@ public final class Prepared {
             long bytes = BYTES_PER_STATEMENT
                     + (isPlainWrite(sql) ? 0 : BYTES_PER_CHARACTER * sql.length() + BYTES_PER_TOKEN * sql.tokenCount());
             reserve.accept(bytes);
-            statements.add(new Prepared(CommandParser.parse(sql), sql, parameterTypes, bytes));
+            statements.add(new Prepared(CommandParser.parse(sql), sql, parameterTypes, bytes, reserve));
         });
         return statements.isEmpty()
-                ? List.of(new Prepared(new Command.Empty(), Span.of(""), parameterTypes, 0))
+                ? List.of(new Prepared(new Command.Empty(), Span.of(""), parameterTypes, 0, reserve))
                 : statements;
     }
 
-    /** These are not counted, so that no ingest is refused for its size. A reader's are refused before they are parsed. */
+    /** These wait for their transaction's memory instead, so that ingest is not refused. A reader's are refused before they are parsed. */
     private static boolean isPlainWrite(Span sql) {
         var lexer = new Lexer(sql);
         return lexer.at("insert") || lexer.at("update") || lexer.at("delete");
@@ -109,9 +114,13 @@ public final class Prepared {
 
     /** An estimate of what a connection holds by keeping it. */
     public long keptBytes() {
+        long textBytes = parsedBytes + (long) Character.BYTES * length();
+        if (isWrite()) {
+            return textBytes + (bound == null ? 0 : new StatementSize(bound).bytes());
+        }
         int columns =
                 bound instanceof BoundStatement.Query query ? query.fields().size() : 0;
-        return parsedBytes + (isWrite() ? 0 : (long) Character.BYTES * length() + BYTES_PER_TOKEN * columns);
+        return textBytes + constantBytes + BYTES_PER_TOKEN * columns;
     }
 
     /** Complete once the session has {@linkplain Session#check checked} the statement. */
@@ -199,6 +208,11 @@ public final class Prepared {
     }
 
     private void keep(BoundStatement statement, Catalog catalog, Typing typing, SearchPath path) {
+        if (!isWrite()) {
+            constantBytes =
+                    Math.max(0, new StatementSize(statement).longConstantBytes() - BYTES_PER_CHARACTER * text.length());
+            reserve.accept(constantBytes);
+        }
         bound = statement;
         parameterTypes = statement.parameterTypes();
         boundAgainst = catalog;

@@ -117,6 +117,12 @@ public final class Session implements AutoCloseable {
         }
     }
 
+    /** Waits until the transaction has that much memory for a write's parameters. */
+    public void makeRoomToWrite(Prepared statement, long bytes) {
+        admit(statement);
+        data.makeRoom(bytes);
+    }
+
     /** Throws if an argument is no value of its parameter's type. */
     public void check(Prepared statement, Arguments arguments) {
         admit(statement);

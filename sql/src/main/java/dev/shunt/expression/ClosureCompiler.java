@@ -46,15 +46,18 @@ record ClosureCompiler(boolean lenient) {
                 ? fused.get().compile(operands)
                 : descriptor.implementationOf(call).compile(operands);
         Evaluator evaluator = lenient && !descriptor.isLogic() ? orNull(withinLimit(call, plain)) : plain;
-        return operands.evaluators().stream().allMatch(Fixed.class::isInstance) ? fold(evaluator) : evaluator;
+        return operands.evaluators().stream().allMatch(Fixed.class::isInstance) ? fold(evaluator, operands) : evaluator;
     }
 
-    /** A constant that fails is left to fail when, and if, it is reached. A huge one is not kept, as there may be many. */
-    private static Evaluator fold(Evaluator constant) {
+    /** A constant that fails is left to fail when, and if, it is reached. One that is huge or has grown is not kept, as there may be many. */
+    private static Evaluator fold(Evaluator constant, Operands operands) {
         try {
             Object value = constant.evaluate(NO_ROW);
+            List<Object> arguments = operands.evaluators().stream()
+                    .map(argument -> argument.evaluate(NO_ROW))
+                    .toList();
             if (!Expressions.isHuge(value)) {
-                return new Fixed(value);
+                return Expressions.outgrows(value, arguments) ? constant : new Fixed(value);
             }
             Supervision.nextRow();
             return constant;

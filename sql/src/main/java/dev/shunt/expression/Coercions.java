@@ -4,8 +4,10 @@ import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import dev.shunt.value.TypeDescriptor;
@@ -143,7 +145,12 @@ record Coercions(Zone zone, Zone literalZone, Context context) {
     }
 
     private static Expression folded(Call cast) {
-        return cast.argument(0) instanceof Constant ? Expressions.fold(cast) : cast;
+        if (!(cast.argument(0) instanceof Constant given) || !(Expressions.fold(cast) instanceof Constant result)) {
+            return cast;
+        }
+        // Padding can make a short literal long, and a statement may have many.
+        Supervision.hold(Character.BYTES * (LongValues.bytesOf(result.value()) - LongValues.bytesOf(given.value())));
+        return result;
     }
 
     private Expression typed(Expression unknown, Type type) {

@@ -4,6 +4,9 @@ import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expression.Parameter;
+import dev.shunt.value.ArrayValue;
+import dev.shunt.value.Jsonb;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.SharedValues;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
@@ -17,6 +20,7 @@ import java.util.stream.IntStream;
 
 /** Builds, takes apart and rewrites expressions that are typed already. */
 public final class Expressions {
+    private static final int GROWTH_INTO_PARTS = 20;
     private static final int LONGEST_FOLDED_TEXT = 64 << 10;
 
     private Expressions() {}
@@ -123,6 +127,22 @@ public final class Expressions {
         return fold(constant) instanceof Constant(Object value, Type type) && !isHuge(value)
                 ? new Constant(SharedValues.share(value), type)
                 : constant;
+    }
+
+    /** As {@link #fold}, unless the value is much larger than its arguments. A query is charged by the size of its text. */
+    public static Expression foldUnlessItGrows(Call constant) {
+        List<Object> arguments = constant.arguments().stream()
+                .map(argument -> ((Constant) argument).value())
+                .toList();
+        return foldUnlessHuge(constant) instanceof Constant folded && !outgrows(folded.value(), arguments)
+                ? folded
+                : constant;
+    }
+
+    /** To take a text apart, as {@code string_to_array} does, is no growth. To pad or repeat it is. */
+    static boolean outgrows(Object value, List<Object> arguments) {
+        long factor = value instanceof ArrayValue || value instanceof Jsonb ? GROWTH_INTO_PARTS : 1;
+        return LongValues.bytesOf(value) > factor * LongValues.heapBytesOfAll(arguments);
     }
 
     /** Some value of the type, and for a number, zero. */

@@ -148,8 +148,15 @@ record Operands(Call call, List<Evaluator> evaluators) {
         Evaluator[] arguments = all();
         return row -> {
             var values = new Object[arguments.length];
+            // Many texts are large together.
+            long uncounted = 0;
             for (int i = 0; i < values.length; i++) {
-                values[i] = counted(Evaluator.valueOf(arguments[i], row));
+                values[i] = Evaluator.valueOf(arguments[i], row);
+                uncounted += values[i] instanceof String text ? text.length() : 0;
+                if (uncounted >= Supervision.LARGE_CHARACTERS) {
+                    Supervision.reserveText(uncounted);
+                    uncounted = 0;
+                }
             }
             return function.apply(values);
         };

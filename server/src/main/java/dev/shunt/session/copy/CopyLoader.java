@@ -100,8 +100,11 @@ public final class CopyLoader {
     public long load(InputStream data, Transaction transaction) throws IOException {
         transaction.include(table);
         var encoder = new RowEncoder(table);
-        var lines = new LineReader(
-                Utf8Stream.of(data, format.encoding()), format, restore ? MAX_RESTORED_LINE_BYTES : MAX_LINE_BYTES);
+        InputStream text = Utf8Stream.of(data, format.encoding());
+        // No line of a backup may be refused. Only an admin restores, on few connections.
+        var lines = restore
+                ? new LineReader(text, format, MAX_RESTORED_LINE_BYTES, _ -> {})
+                : new LineReader(text, format, MAX_LINE_BYTES, transaction::makeRoom);
         long lineNumber = 1;
         long rows = 0;
         try {

@@ -11,18 +11,23 @@ import java.io.OutputStream;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.function.LongConsumer;
 
 /** Cuts COPY data into lines, in place in a buffer. A line break that is escaped or in quotes does not end a line. */
 final class LineReader {
     static final String BYTE_ORDER_MARK = "\uFEFF";
 
     private static final int FIRST_CAPACITY = 64 << 10;
+    /** In the buffer, and as a text of up to two bytes for each. */
+    private static final long HEAP_PER_BYTE = 3;
+
     private static final VarHandle WORDS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
     private static final long ONES = 0x0101010101010101L;
 
     private final InputStream input;
     private final CopyFormat format;
     private final int maxLineBytes;
+    private final LongConsumer makeRoom;
     private byte[] buffer = new byte[FIRST_CAPACITY];
     private int filled;
     private int start;
@@ -33,7 +38,9 @@ final class LineReader {
     /** As in PostgreSQL, the first line decides. Elsewhere a carriage return alone is more likely a value that lacks its quotes. */
     private boolean endsInCarriageReturn;
 
-    LineReader(InputStream input, CopyFormat format, int maxLineBytes) {
+    /** Before a long line is read on, {@code makeRoom} is told how much memory it may take. That may wait, or throw. */
+    LineReader(InputStream input, CopyFormat format, int maxLineBytes, LongConsumer makeRoom) {
+        this.makeRoom = makeRoom;
         this.maxLineBytes = maxLineBytes;
         this.input = input;
         this.format = format;
@@ -160,7 +167,7 @@ final class LineReader {
             if (kept >= maxLineBytes) {
                 throw new SqlException(SqlState.LIMIT_EXCEEDED, "the line is longer than " + maxLineBytes + " bytes");
             }
-            byte[] target = kept > buffer.length / 2 ? new byte[Math.min(2 * buffer.length, maxLineBytes)] : buffer;
+            byte[] target = kept > buffer.length / 2 ? largerBuffer() : buffer;
             System.arraycopy(buffer, start, target, 0, kept);
             buffer = target;
             filled = kept;
@@ -169,5 +176,11 @@ final class LineReader {
         int count = input.read(buffer, filled, buffer.length - filled);
         filled += Math.max(count, 0);
         return count > 0;
+    }
+
+    private byte[] largerBuffer() {
+        int capacity = Math.min(2 * buffer.length, maxLineBytes);
+        makeRoom.accept(HEAP_PER_BYTE * capacity);
+        return new byte[capacity];
     }
 }

@@ -23,7 +23,7 @@ public final class BindParameters {
                 .toList();
         var bound = new Expression.Call(call.function(), arguments, call.type());
         return arguments.stream().allMatch(Expression.Constant.class::isInstance) && !arguments.equals(call.arguments())
-                ? Expressions.foldUnlessHuge(bound)
+                ? Expressions.foldUnlessItGrows(bound)
                 : bound;
     }
 }

@@ -97,6 +97,6 @@ final class Predicates {
         List<Expression> arguments =
                 call.arguments().stream().map(Predicates::fold).toList();
         var folded = new Call(call.function(), arguments, call.type());
-        return arguments.stream().allMatch(Constant.class::isInstance) ? Expressions.foldUnlessHuge(folded) : folded;
+        return arguments.stream().allMatch(Constant.class::isInstance) ? Expressions.foldUnlessItGrows(folded) : folded;
     }
 }

@@ -1,0 +1,64 @@
+package dev.shunt.session;
+
+import dev.shunt.algebra.Relation;
+import dev.shunt.expression.Expression;
+import dev.shunt.sql.BoundStatement;
+import dev.shunt.value.LongValues;
+import java.util.Collections;
+import java.util.IdentityHashMap;
+import java.util.Optional;
+import java.util.Set;
+
+/** Weighs a bound statement. Its text does not tell: the seven characters {@code 1e20000} become 20,000 digits. */
+final class StatementSize {
+    private static final long BYTES_PER_TERM = 48;
+
+    /** Each row of an INSERT names the same object for a column's default. */
+    private final Set<Object> weighed = Collections.newSetFromMap(new IdentityHashMap<>());
+
+    private long terms;
+    private long longConstantBytes;
+
+    StatementSize(BoundStatement statement) {
+        switch (statement) {
+            case BoundStatement.Query query -> add(query.rows());
+            case BoundStatement.Update update -> add(update.rows(), update.returning());
+            case BoundStatement.Delete delete -> add(delete.rows(), delete.returning());
+            case BoundStatement.Insert insert -> {
+                add(insert.rows(), insert.returning());
+                if (insert.onConflict() instanceof BoundStatement.OnConflict.DoUpdate update) {
+                    update.newRow().forEach(this::add);
+                    add(update.condition());
+                }
+            }
+        }
+    }
+
+    long longConstantBytes() {
+        return longConstantBytes;
+    }
+
+    long bytes() {
+        return BYTES_PER_TERM * terms + longConstantBytes;
+    }
+
+    private void add(Relation rows, Optional<BoundStatement.Returning> returning) {
+        add(rows);
+        returning.ifPresent(result -> result.columns().forEach(this::add));
+    }
+
+    private void add(Relation relation) {
+        relation.expressions().forEach(this::add);
+        relation.inputs().forEach(this::add);
+    }
+
+    private void add(Expression expression) {
+        terms++;
+        if (expression instanceof Expression.Call call) {
+            call.arguments().forEach(this::add);
+        } else if (expression instanceof Expression.Constant constant) {
+            long bytes = LongValues.bytesOf(constant.value());
+            longConstantBytes += bytes > 0 && weighed.add(constant.value()) ? Character.BYTES * bytes : 0;
+        }
+    }
+}
