@@ -20,7 +20,7 @@ an error, no longer waits. It goes on to write, and expects to win.
 What such a write gained before was an early acknowledgement of a value that was then thrown away.
 
 **What is left.** A load takes its locks when it commits. One that waits for its turn behind another has none yet, and its node does not notice a broken connection meanwhile.
-So it can still commit up to two minutes after its client has gone, as any write with an unknown outcome can for a shorter time.
+So it can still commit up to two minutes after its client has gone, as any write with an unknown outcome can for a shorter time. [Leases](../leases-on-requests.md) have since ended that.
 
 **Tests.** `CostlyLoadTest.aCopyOverwritesNoLaterWriteThoughANodeCrashes`, the storm of copies in `RandomFaultsTest`, whose model again applies each at its commit, and
 `LargeTransactionIT.aLargeCopyWhoseClientHasGoneOverwritesNoLaterWrite`.

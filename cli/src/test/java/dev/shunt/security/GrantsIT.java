@@ -125,6 +125,16 @@ class GrantsIT {
     }
 
     @Test
+    void aNewUserInheritsNoGrantOfADroppedOne() throws SQLException {
+        apply(GRAPH + "GRANT SELECT ON staff TO leaver");
+        execute(admin, "CREATE USER leaver PASSWORD 'secret'; DROP USER leaver");
+        assertThat(outcome(admin, "CREATE USER leaver PASSWORD 'another'")).isEqualTo("55000");
+
+        apply(GRAPH);
+        assertThat(outcome(admin, "CREATE USER leaver PASSWORD 'another'")).isEqualTo("ok");
+    }
+
+    @Test
     void theCatalogsListOnlyWhatIsGranted() throws SQLException {
         for (String table : List.of("views", "freshness", "sizes", "definitions", "grants")) {
             assertThat(rows(ana, "SELECT name FROM shunt." + table + " ORDER BY 1"))

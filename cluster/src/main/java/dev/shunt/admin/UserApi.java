@@ -3,8 +3,10 @@ package dev.shunt.admin;
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
 import dev.shunt.security.scram.ScramVerifier;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /** Lists and changes users. */
@@ -25,16 +27,27 @@ public interface UserApi {
     /** Or a group. */
     record User(String name, Role role, List<String> groups, boolean group) {}
 
-    record ChangeUser(String author, UserChange change) {
+    /** With {@code usersVersion}, which the node fills in, it is refused if the users have changed since. */
+    record ChangeUser(
+            String author, UserChange change, @Since(5) Optional<Long> usersVersion) {
         public ChangeUser {
             Objects.requireNonNull(change, "change is missing");
         }
+
+        public ChangeUser(String author, UserChange change) {
+            this(author, change, Optional.empty());
+        }
     }
 
-    record OwnPassword(String author, ScramVerifier verifier) {
+    record OwnPassword(
+            String author, ScramVerifier verifier, @Since(5) Optional<Long> usersVersion) {
         public OwnPassword {
             Objects.requireNonNull(author, "author is missing");
             Objects.requireNonNull(verifier, "verifier is missing");
+        }
+
+        public OwnPassword(String author, ScramVerifier verifier) {
+            this(author, verifier, Optional.empty());
         }
     }
 

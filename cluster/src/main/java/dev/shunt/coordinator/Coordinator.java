@@ -49,6 +49,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** The coordinator of one term. After anything has happened, each of its parts gets to take its next step. */
 final class Coordinator {
@@ -151,8 +152,8 @@ final class Coordinator {
         migrations.refuseAll();
     }
 
-    CompletableFuture<WriteResult> write(WritePart part) {
-        CompletableFuture<WriteResult> result = locks.submit(part);
+    CompletableFuture<WriteResult> write(WritePart part, BooleanSupplier isLeased) {
+        CompletableFuture<WriteResult> result = locks.submit(part, isLeased);
         turns.committing(part).ifPresent(end -> term.loop().await(result, _ -> end.run(), _ -> end.run()));
         return result;
     }
@@ -231,14 +232,20 @@ final class Coordinator {
                         () -> new SqlException(SqlState.SERIALIZATION_FAILURE, "a checkpoint has passed the point")));
     }
 
+    /** A coordinator that wakes from a pause does not know yet that its successor has changed them. */
     CompletableFuture<Users> users() {
         imports.require(Import.Stage.RUNNING);
-        return CompletableFuture.completedFuture(term.state().users());
+        return term.log().confirmLead(term.number()).handle((_, failure) -> {
+            if (failure != null) {
+                throw LeaderTerm.notCoordinator();
+            }
+            return term.state().users();
+        });
     }
 
-    CompletableFuture<String> administer(ToCoordinator.Command command) {
+    CompletableFuture<ToCoordinator.Answer> administer(ToCoordinator.Command command, BooleanSupplier isLeased) {
         imports.require(Import.Stage.OVER);
-        return administration.run(command);
+        return administration.run(command, isLeased);
     }
 
     private void tick() {

@@ -12,15 +12,17 @@ import dev.shunt.load.KeyReader;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.planner.Planner;
+import dev.shunt.protocol.Lease;
 import dev.shunt.protocol.ToCoordinator;
-import dev.shunt.protocol.ToCoordinator.Answer;
 import dev.shunt.protocol.VersionReader;
+import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Transport;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -30,12 +32,14 @@ public final class CoordinatorService implements Ledger.Leadership {
 
     private final EventLoop loop;
     private final Ledger ledger = new Ledger(this);
+    private final LeaseTable leases;
     private Surroundings surroundings;
     private volatile Optional<VersionReader> reader = Optional.empty();
     private Optional<Coordinator> coordinator = Optional.empty();
 
     public CoordinatorService(EventLoop loop) {
         this.loop = loop;
+        leases = new LeaseTable(() -> loop.now());
     }
 
     /** The log needs this before it can be passed to {@link #attach}. */
@@ -60,12 +64,13 @@ public final class CoordinatorService implements Ledger.Leadership {
             KeyReader keyReader) {
         surroundings = new Surroundings(
                 loop, transport, log, ledger, shape, limits, new Planner(), background, sources, sinks, keyReader);
+        transport.serveDirectly(ToCoordinator.WRITE, (_, part) -> write(part, Optional.empty()));
         transport.serveDirectly(
-                ToCoordinator.WRITE,
-                (_, part) -> loop.submit(() -> coordinator
-                        .map(current -> current.write(part))
-                        .orElseGet(() -> CompletableFuture.completedFuture(
-                                new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))));
+                ToCoordinator.LEASED_WRITE, (_, leased) -> write(leased.part(), Optional.of(leased.lease())));
+        transport.serveDirectly(ToCoordinator.RENEW, (_, lease) -> {
+            leases.renew(lease);
+            return CompletableFuture.completedFuture(null);
+        });
         transport.serve(
                 ToCoordinator.RECENT_WRITES,
                 (_, request) -> loop.submit(() -> current().recentWrites(request)));
@@ -123,7 +128,7 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.USERS, (_, _) -> loop.submit(() -> current().users()));
         transport.serve(
                 ToCoordinator.ADMINISTER,
-                (_, command) -> loop.submit(() -> current().administer(command)).thenApply(Answer::new));
+                (_, command) -> loop.submit(() -> current().administer(command, isLeased(command.lease()))));
     }
 
     @Override
@@ -131,6 +136,7 @@ public final class CoordinatorService implements Ledger.Leadership {
         loop.execute(() -> {
             LOG.info("coordinating in term {}", term);
             coordinator.ifPresent(Coordinator::stop);
+            leases.beginTerm(term);
             coordinator = Optional.of(new Coordinator(term, surroundings, reader));
             coordinator.get().start();
         });
@@ -145,6 +151,18 @@ public final class CoordinatorService implements Ledger.Leadership {
             });
             coordinator = Optional.empty();
         });
+    }
+
+    private CompletableFuture<WriteResult> write(WritePart part, Optional<Lease> lease) {
+        return loop.submit(() -> coordinator
+                .map(current -> current.write(part, isLeased(lease)))
+                .orElseGet(() -> CompletableFuture.completedFuture(
+                        new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR))));
+    }
+
+    /** A request needs none if it commits nothing, or is from before the cluster's feature level had them. */
+    private BooleanSupplier isLeased(Optional<Lease> lease) {
+        return () -> lease.map(leases::holds).orElse(true);
     }
 
     private Coordinator current() {

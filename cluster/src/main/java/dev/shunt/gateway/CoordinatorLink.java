@@ -27,6 +27,7 @@ final class CoordinatorLink {
     private record Call(NodeId to, CompletableFuture<?> reply) {}
 
     private final Transport transport;
+    private final CoordinatorClock clock = new CoordinatorClock();
     private final AtomicLong calls = new AtomicLong();
     private final Map<Long, Call> waiting = new ConcurrentSkipListMap<>();
     private volatile Optional<NodeId> coordinator = Optional.empty();
@@ -45,6 +46,10 @@ final class CoordinatorLink {
                 }
             });
         }
+    }
+
+    CoordinatorClock clock() {
+        return clock;
     }
 
     boolean isInTouch() {
@@ -79,19 +84,23 @@ final class CoordinatorLink {
     }
 
     <Q, R> R ask(Endpoint<Q, R> endpoint, Q request, Duration patience) {
-        return ask(() -> attempt(endpoint, request), patience, () -> {});
+        return ask(() -> attempt(endpoint, request), patience);
     }
 
     /** The same, for a caller that makes each {@linkplain #attempt try} itself. */
     <R> R ask(Supplier<Optional<CompletableFuture<R>>> attempt) {
-        return ask(attempt, PATIENCE, () -> {});
+        return ask(attempt, PATIENCE);
+    }
+
+    <R> R ask(Supplier<Optional<CompletableFuture<R>>> attempt, Duration patience) {
+        return ask(attempt, patience, () -> {});
     }
 
     /** For a request that changes something. Once a try has gone unanswered, no error shows that it took no effect. */
-    <Q, R> R change(Endpoint<Q, R> endpoint, Q request, Duration patience) {
+    <R> R change(Supplier<Optional<CompletableFuture<R>>> attempt, Duration patience) {
         var unanswered = new AtomicBoolean();
         try {
-            return ask(() -> attempt(endpoint, request), patience, () -> unanswered.set(true));
+            return ask(attempt, patience, () -> unanswered.set(true));
         } catch (SqlException failure) {
             if (unanswered.get()) {
                 throw new SqlException(

@@ -7,7 +7,6 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.Requests;
 import dev.shunt.admin.StatusApi;
-import dev.shunt.admin.UserApi;
 import dev.shunt.database.Changelog;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
@@ -40,7 +39,6 @@ import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.worker.Worker;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -50,9 +48,6 @@ import java.util.function.Supplier;
 
 /** Serves this node's client connections, each of which calls it on a thread of its own. */
 public final class Gateway implements Database, Worker.Readers {
-
-    /** The command line has other nodes to try, and should hear why this one cannot help. */
-    private static final Duration COMMAND_PATIENCE = Duration.ofSeconds(1);
 
     private static final int MOST_FRONTIERS = 5;
 
@@ -69,6 +64,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final Inspector inspector;
     private final BackupPoints backups;
     private final UserCache users;
+    private final CommandSender commands;
     private final Scratch scratch;
     private final Outages outages;
     private final long maxWriteBytes;
@@ -105,6 +101,7 @@ public final class Gateway implements Database, Worker.Readers {
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
         backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
         users = new UserCache(coordinator);
+        commands = new CommandSender(coordinator, users);
         outages = new Outages(transport, shape);
     }
 
@@ -119,6 +116,7 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public void learn(NodeId node, ToWorker.Probe probe) {
         pins.observe(probe);
+        probe.clockNanos().ifPresent(nanos -> coordinator.clock().learn(probe.term(), nanos));
         coordinator.learn(node);
         locks.learn(probe.term());
         slowIn = probe.slowIn().map(Resource::toString);
@@ -285,13 +283,7 @@ public final class Gateway implements Database, Worker.Readers {
         if (InspectionApi.NAMES.contains(command)) {
             return inspector.run(command, request);
         }
-        var sent = new ToCoordinator.Command(command, request);
-        if (command.equals(UserApi.CHANGE_USER.name()) || command.equals(UserApi.CHANGE_OWN_PASSWORD.name())) {
-            return coordinator
-                    .change(ToCoordinator.ADMINISTER, sent, COMMAND_PATIENCE)
-                    .json();
-        }
-        return coordinator.ask(ToCoordinator.ADMINISTER, sent, COMMAND_PATIENCE).json();
+        return commands.send(command, request);
     }
 
     /** As {@link dev.shunt.protocol.VersionReader} asks. */

@@ -47,10 +47,17 @@ final class UserCache implements UserSource {
 
     @Override
     public void confirm(Duration age, Duration patience) {
-        long now = System.nanoTime();
         if (isOlderThan(age)) {
-            hear(new Heard(coordinator.ask(ToCoordinator.USERS, null, patience), now));
+            var _ = fetch(patience);
         }
+    }
+
+    /** As they were at some moment during this call. */
+    Users fetch(Duration patience) {
+        long now = System.nanoTime();
+        Users users = coordinator.ask(ToCoordinator.USERS, null, patience);
+        hear(new Heard(users, now));
+        return users;
     }
 
     private boolean isOlderThan(Duration age) {

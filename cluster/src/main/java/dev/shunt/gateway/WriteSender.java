@@ -165,6 +165,7 @@ final class WriteSender {
         private final List<ChangeBlock> blocks;
         private final WritePart.Conditions conditions;
         private final long totalBytes;
+        private final LeasedRequest commit = new LeasedRequest(coordinator);
         private boolean mayHaveCommitted;
 
         Delivery(WritePart.Id id, List<ChangeBlock> blocks, WritePart.Conditions conditions) {
@@ -208,10 +209,11 @@ final class WriteSender {
                         last ? Optional.of(conditions) : Optional.empty());
                 var unreached = new WriteResult.NotTaken(Reason.NOT_COORDINATOR);
                 try {
-                    result = coordinator
-                            .attempt(ToCoordinator.WRITE, part)
+                    result = (last ? attemptCommit(part) : coordinator.attempt(ToCoordinator.WRITE, part))
                             .map(CompletableFuture::join)
                             .orElse(unreached);
+                } catch (SqlException clientHasGone) {
+                    throw mayHaveCommitted ? unknownOutcome(clientHasGone.getMessage()) : clientHasGone;
                 } catch (CompletionException failure) {
                     if (!mayHaveCommitted
                             && Futures.cause(failure) instanceof SqlException refusal
@@ -226,16 +228,31 @@ final class WriteSender {
             return result;
         }
 
+        private Optional<CompletableFuture<WriteResult>> attemptCommit(WritePart part) {
+            return commit.attempt(
+                    lease -> lease.isPresent()
+                            ? coordinator.attempt(
+                                    ToCoordinator.LEASED_WRITE, new ToCoordinator.LeasedWrite(part, lease.get()))
+                            : coordinator.attempt(ToCoordinator.WRITE, part),
+                    new WriteResult.NotTaken(Reason.LAPSED)::equals);
+        }
+
+        /** Even if its client has gone, as others may share the commit. */
+        private SqlException unknownOutcome(String why) {
+            commit.awaitLapse();
+            return new SqlException(SqlState.OUTCOME_UNKNOWN, "the write may or may not have been committed: " + why);
+        }
+
         private SqlException giveUp(Reason reason) {
             String why = switch (reason) {
                 case NOT_COORDINATOR, PIECE_MISSING ->
                     "no coordinator could be reached; a majority of the log's nodes may be down or cut off";
                 case BEHIND -> "the cluster is too far behind to take it; see shunt status";
+                case LAPSED -> "requests take too long to reach the coordinator";
                 case DISK_FULL -> "a node's disk is full";
             };
             if (mayHaveCommitted) {
-                return new SqlException(
-                        SqlState.OUTCOME_UNKNOWN, "the write may or may not have been committed: " + why);
+                return unknownOutcome(why);
             }
             return new SqlException(
                     reason == Reason.DISK_FULL ? SqlState.DISK_FULL : SqlState.SERIALIZATION_FAILURE,

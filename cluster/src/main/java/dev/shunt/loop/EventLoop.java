@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 public interface EventLoop extends Executor {
     void schedule(Duration delay, Runnable task);
 
-    /** Time since some fixed moment. It paces work; nothing is right or wrong because of it. */
+    /** Time since some fixed moment. It paces work and ends leases; no order of commits rests on it. */
     Duration now();
 
     /** The time of day, only for showing to people. */

@@ -13,6 +13,7 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -21,6 +22,15 @@ import java.util.function.Function;
 /** Requests from gateways. A node that is not the coordinator answers with CLUSTER_UNAVAILABLE, or NotTaken. */
 public interface ToCoordinator {
     Endpoint<WritePart, WriteResult> WRITE = new Endpoint<>("write", WritePart.class, WriteResult.class);
+
+    @Since(Lease.LEVEL)
+    Endpoint<LeasedWrite, WriteResult> LEASED_WRITE =
+            new Endpoint<>("leased-write", LeasedWrite.class, WriteResult.class);
+
+    /** Replaces the lease that has the same id. */
+    @Since(Lease.LEVEL)
+    Endpoint<Lease, Void> RENEW = new Endpoint<>("renew", Lease.class, Void.class);
+
     Endpoint<FindFrontier, Frontier> FRONTIER = new Endpoint<>("frontier", FindFrontier.class, Frontier.class);
     /** Gives compressed {@link VersionLayout.Edits}. */
     Endpoint<UpdateLayout, byte[]> LAYOUT = new Endpoint<>("layout", UpdateLayout.class, byte[].class);
@@ -197,7 +207,22 @@ public interface ToCoordinator {
     /** Puts an open load ahead of all later changes of the keys within these bounds. */
     record Reserve(long load, List<KeyBounds> bounds) {}
 
-    record Command(String name, String json) {}
+    /** The piece that commits a transaction. The lease stays out of the log. */
+    record LeasedWrite(WritePart part, Lease lease) {}
 
-    record Answer(String json) {}
+    record Command(
+            String name, String json, @Since(Lease.LEVEL) Optional<Lease> lease) {
+        public Command(String name, String json) {
+            this(name, json, Optional.empty());
+        }
+    }
+
+    record Answer(String json, @Since(Lease.LEVEL) Optional<Boolean> lapsed) {
+        /** The command was not begun. */
+        public static final Answer LAPSED = new Answer("", Optional.of(true));
+
+        public Answer(String json) {
+            this(json, Optional.empty());
+        }
+    }
 }

@@ -31,6 +31,7 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -115,6 +116,7 @@ public interface ToWorker {
      * @param slowIn why this node counts as slow, if it does
      * @param relieved the slow or silent nodes that have lost all their leaders
      * @param mayStop whether this node, which is stopping, has handed over all that it can
+     * @param clockNanos the time by which a {@link Lease} is measured
      */
     record Probe(
             long term,
@@ -131,7 +133,8 @@ public interface ToWorker {
             Optional<Resource> slowIn,
             KeptFiles files,
             SortedSet<NodeId> relieved,
-            boolean mayStop) {}
+            boolean mayStop,
+            @Since(Lease.LEVEL) Optional<Long> clockNanos) {}
 
     /**
      * @param held the shards that this node can restore to {@code checkpoint}

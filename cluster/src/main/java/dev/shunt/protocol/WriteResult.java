@@ -1,6 +1,7 @@
 package dev.shunt.protocol;
 
 import dev.shunt.database.Database;
+import dev.shunt.value.Since;
 
 /** What became of a {@link WritePart}. */
 public sealed interface WriteResult {
@@ -17,6 +18,8 @@ public sealed interface WriteResult {
         NOT_COORDINATOR,
         PIECE_MISSING,
         BEHIND,
-        DISK_FULL
+        DISK_FULL,
+        @Since(Lease.LEVEL)
+        LAPSED
     }
 }

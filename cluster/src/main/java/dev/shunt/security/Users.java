@@ -2,6 +2,7 @@ package dev.shunt.security;
 
 import dev.shunt.algebra.Grant;
 import dev.shunt.security.scram.ScramVerifier;
+import dev.shunt.value.Since;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
@@ -10,16 +11,29 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** Every user and group, in order of name. The founder is always there and always an admin, so that somebody is. */
-public record Users(long version, List<Account> accounts) {
+/**
+ * Every user and group, in order of name. The founder is always there and always an admin, so that somebody is.
+ *
+ * @param droppedNames of the users and groups that were dropped, for as long as the graph grants to them
+ */
+public record Users(
+        long version,
+        List<Account> accounts,
+        @Since(Users.DROPPED_NAMES_LEVEL) Optional<List<String>> droppedNames) {
+    public static final int DROPPED_NAMES_LEVEL = 5;
     public static final String FOUNDER = "shunt";
     public static final Users AT_FIRST = new Users(0, List.of(new Account(FOUNDER, 0, Role.ADMIN, Optional.empty())));
 
     private static final int MAX_USERS = 1_000;
     private static final Pattern NAME = Pattern.compile("\\w[\\w.@-]{0,62}");
+
+    public Users(long version, List<Account> accounts) {
+        this(version, accounts, Optional.empty());
+    }
 
     /**
      * One user, or one group, which SQL calls a role.
@@ -78,11 +92,17 @@ public record Users(long version, List<Account> accounts) {
                         .map(account -> account.name.equals(FOUNDER)
                                 ? new Account(FOUNDER, account.since, account.role, Optional.empty())
                                 : account)
-                        .toList());
+                        .toList(),
+                droppedNames);
     }
 
-    /** The next version. Throws if the change cannot be made. */
+    /** For a graph without grants. */
     public Users after(UserChange change) {
+        return after(change, _ -> false);
+    }
+
+    /** The next version. Throws if the change cannot be made. {@code hasGrants} says whether the live graph grants to a name. */
+    public Users after(UserChange change, Predicate<String> hasGrants) {
         Optional<Account> before = named(change.name());
         Optional<Account> after = switch (change.kind()) {
             case CREATE -> Optional.of(created(change, before));
@@ -111,7 +131,19 @@ public record Users(long version, List<Account> accounts) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a cluster may have " + MAX_USERS + " users and roles");
         }
         next.sort(Comparator.comparing(Account::name));
-        return new Users(version + 1, List.copyOf(next));
+        List<String> dropped = Stream.concat(
+                        droppedNames.stream().flatMap(List::stream),
+                        before.filter(_ -> after.isEmpty()).map(Account::name).stream())
+                .filter(hasGrants)
+                .toList();
+        if (after.isPresent() && dropped.contains(change.name())) {
+            throw new SqlException(
+                    SqlState.NOT_IN_PREREQUISITE_STATE,
+                    ("the graph still has grants to the dropped user or role \"%s\", which a new one of that name would inherit;"
+                                    + " delete those and apply first, or choose another name")
+                            .formatted(change.name()));
+        }
+        return new Users(version + 1, List.copyOf(next), Optional.of(dropped).filter(names -> !names.isEmpty()));
     }
 
     private Account created(UserChange change, Optional<Account> existing) {

@@ -50,7 +50,9 @@ class CoordinatorLinkTest implements Transport {
 
     private SqlState stateOfAChange(Duration patience) {
         var command = new ToCoordinator.Command("change_user", "{}");
-        return catchThrowableOfType(SqlException.class, () -> link.change(ToCoordinator.ADMINISTER, command, patience))
+        return catchThrowableOfType(
+                        SqlException.class,
+                        () -> link.change(() -> link.attempt(ToCoordinator.ADMINISTER, command), patience))
                 .state();
     }
 

@@ -217,7 +217,8 @@ class RareRacesTest {
                 Optional.empty(),
                 KeptFiles.ALL,
                 new TreeSet<>(),
-                false);
+                false,
+                Optional.empty());
 
         cluster.crash(node);
         cluster.revive(node);

@@ -7,6 +7,7 @@ import dev.shunt.security.UserChange;
 import dev.shunt.security.Users;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
@@ -29,16 +30,22 @@ final class Accounts {
     }
 
     CompletableFuture<UserApi.Changed> changeOwnPassword(UserApi.OwnPassword request) {
-        return change(
-                new UserApi.ChangeUser(request.author(), UserChange.ofPassword(request.author(), request.verifier())));
+        return change(new UserApi.ChangeUser(
+                request.author(), UserChange.ofPassword(request.author(), request.verifier()), request.usersVersion()));
     }
 
     CompletableFuture<UserApi.Changed> change(UserApi.ChangeUser request) {
         UserChange change = request.change();
-        Users next = term.state().users().after(change);
+        Users users = term.state().users();
+        if (request.usersVersion()
+                .filter(expected -> expected != users.version())
+                .isPresent()) {
+            throw changedMeanwhile();
+        }
+        Users next = users.after(change, this::hasGrants);
         return term.append(new Step.ChangeUsers(next)).thenApply(verdict -> {
             if (!verdict.applied()) {
-                throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the users were changed meanwhile; try again");
+                throw changedMeanwhile();
             }
             LOG.info(
                     "{} changed user {}, who {}",
@@ -54,5 +61,15 @@ final class Accounts {
                             .orElse("is gone"));
             return new UserApi.Changed(next.version());
         });
+    }
+
+    private boolean hasGrants(String name) {
+        return term.shape().featureLevel() >= Users.DROPPED_NAMES_LEVEL
+                && term.state().journal().live().catalog().grants().byName().values().stream()
+                        .anyMatch(grant -> grant.isTo(Set.of(name)));
+    }
+
+    private static SqlException changedMeanwhile() {
+        return new SqlException(SqlState.SERIALIZATION_FAILURE, "the users were changed meanwhile; try again");
     }
 }

@@ -20,6 +20,7 @@ import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToCoordinator.Answer;
 import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -28,6 +29,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -64,13 +66,18 @@ public final class Administration {
         serve(UserApi.CHANGE_OWN_PASSWORD, accounts::changeOwnPassword);
     }
 
-    public CompletableFuture<String> run(ToCoordinator.Command command) {
+    public CompletableFuture<Answer> run(ToCoordinator.Command command, BooleanSupplier isLeased) {
         // A confirmation is a flush on every voter, which is too much to pay for being watched.
         CompletableFuture<Void> confirmed = command.name().equals(StatusApi.VITALS.name())
                 ? CompletableFuture.completedFuture(null)
                 : term.confirm();
         return confirmed
-                .thenComposeAsync(_ -> dispatch(command.name(), command.json()).thenApply(Json::write), term.loop())
+                .thenComposeAsync(
+                        _ -> isLeased.getAsBoolean()
+                                ? dispatch(command.name(), command.json())
+                                        .thenApply(reply -> new Answer(Json.write(reply)))
+                                : CompletableFuture.completedFuture(Answer.LAPSED),
+                        term.loop())
                 .exceptionallyCompose(
                         failure -> CompletableFuture.failedFuture(explain(command, Futures.cause(failure))));
     }

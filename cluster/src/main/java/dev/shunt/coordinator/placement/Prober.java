@@ -4,6 +4,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.Lease;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
@@ -125,7 +126,9 @@ public final class Prober {
                 roster.slowIn(node),
                 term.ledger().keptFiles(),
                 relieved(),
-                mayStop.test(node));
+                mayStop.test(node),
+                Optional.of(term.loop().now().toNanos())
+                        .filter(_ -> term.shape().featureLevel() >= Lease.LEVEL));
     }
 
     /** A node that a new coordinator has yet to hear from is not silent, and may still serve reads from before a handover. */

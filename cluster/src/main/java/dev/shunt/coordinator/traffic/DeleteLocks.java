@@ -13,6 +13,7 @@ import dev.shunt.protocol.WriteResult;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
 
 /** Locks rows for a DELETE by key before it counts them, and for any other deletion while it commits. */
@@ -45,7 +46,7 @@ public final class DeleteLocks {
         return CompletableFuture.completedFuture(null);
     }
 
-    public CompletableFuture<WriteResult> submit(WritePart part) {
+    public CompletableFuture<WriteResult> submit(WritePart part, BooleanSupplier isLeased) {
         Optional<Deletions> deletions =
                 part.deletions().filter(all -> !all.keys().bounds().isEmpty());
         // Whoever has locked a key within a reservation's bounds since it was made is waiting for that load.
@@ -54,7 +55,7 @@ public final class DeleteLocks {
                         .map(LoadManifest::load)
                         .filter(this::hasReservedAndLocked)
                         .isPresent()) {
-            return writes.submit(part);
+            return writes.submit(part, isLeased);
         }
         Optional<Long> locks = deletions.get().locks();
         WritePart.Id holder = locks.map(
@@ -64,7 +65,7 @@ public final class DeleteLocks {
                 .map(keys -> table.lock(holder, keys))
                 .orElseGet(() -> CompletableFuture.completedFuture(null));
         return locked.handle((_, failure) -> failure == null
-                        ? writes.submit(part)
+                        ? writes.submit(part, isLeased)
                         : CompletableFuture.<WriteResult>completedFuture(
                                 new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))
                 .thenCompose(result -> result)

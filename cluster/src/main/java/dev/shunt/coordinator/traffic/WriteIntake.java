@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 
 /** Group commit: packs waiting writes into log entries, and holds them back while the shards are behind. */
 public final class WriteIntake {
@@ -52,6 +53,7 @@ public final class WriteIntake {
     /** A transaction is admitted with its first piece, which reserves the room for all. */
     private record Waiting(
             WritePart part,
+            BooleanSupplier isLeased,
             boolean admitted,
             Duration since,
             Duration firstCame,
@@ -99,7 +101,8 @@ public final class WriteIntake {
         endings = new EndingMigrations(term, generations);
     }
 
-    public CompletableFuture<WriteResult> submit(WritePart part) {
+    /** The part enters the log only while {@code isLeased}. */
+    public CompletableFuture<WriteResult> submit(WritePart part, BooleanSupplier isLeased) {
         // Each is checked alone, or it would take its whole batch with it.
         Optional<String> refusal = term.tooNew(part).or(() -> followedTables.refusalOf(part));
         if (refusal.isPresent()) {
@@ -114,7 +117,7 @@ public final class WriteIntake {
         }
         Duration now = term.loop().now();
         Optional<Duration> cameBefore = Optional.ofNullable(turnedAway.remove(part.transaction()));
-        var waiting = new Waiting(part, admitted, now, cameBefore.orElse(now), new CompletableFuture<>());
+        var waiting = new Waiting(part, isLeased, admitted, now, cameBefore.orElse(now), new CompletableFuture<>());
         if (admitted) {
             // Those who wait may be waiting for it to end.
             lastPieceAt.put(part.transaction(), waiting.since);
@@ -200,7 +203,10 @@ public final class WriteIntake {
         turnedAway.values().removeIf(came -> term.loop().since(came).compareTo(PLACE_KEPT_FOR) > 0);
         for (Iterator<Waiting> all = queue.iterator(); all.hasNext(); ) {
             Waiting next = all.next();
-            if (!next.admitted && term.loop().since(next.since).compareTo(next.patience()) > 0) {
+            if (!next.isLeased.getAsBoolean()) {
+                all.remove();
+                answer(next, new WriteResult.NotTaken(Reason.LAPSED));
+            } else if (!next.admitted && term.loop().since(next.since).compareTo(next.patience()) > 0) {
                 all.remove();
                 answer(next, new WriteResult.NotTaken(roster.isDiskFull(0) ? Reason.DISK_FULL : Reason.BEHIND));
             }
@@ -209,7 +215,8 @@ public final class WriteIntake {
 
     /** The ledger turns writes away too, when a large load has begun in the entry that was on its way before theirs. */
     private void answer(Waiting waiting, WriteResult result) {
-        if (result instanceof WriteResult.NotTaken(Reason why) && (why == Reason.BEHIND || why == Reason.DISK_FULL)) {
+        if (result instanceof WriteResult.NotTaken(Reason why)
+                && (why == Reason.BEHIND || why == Reason.LAPSED || why == Reason.DISK_FULL)) {
             turnedAway.put(waiting.part.transaction(), waiting.firstCame);
         }
         if (result instanceof WriteResult.Decided(Outcome.Committed(CommitPoint point))) {
@@ -256,6 +263,7 @@ public final class WriteIntake {
                         .load()
                         .filter(load -> load.load() == current.load)
                         .isPresent())
+                .filter(waiting -> waiting.isLeased.getAsBoolean())
                 .findFirst();
         if (expired || commit.isPresent()) {
             pause = Optional.empty();
@@ -276,7 +284,7 @@ public final class WriteIntake {
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();
-            if (isHeldBackByLargeLoad(next) || isDeferred(next)) {
+            if (!next.isLeased.getAsBoolean() || isHeldBackByLargeLoad(next) || isDeferred(next)) {
                 continue;
             }
             Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);
@@ -436,7 +444,13 @@ public final class WriteIntake {
                                 batch.getFirst().result.completeExceptionally(failure);
                             } else {
                                 // Only the write that is to blame shall fail.
-                                batch.forEach(waiting -> append(List.of(waiting), cleared));
+                                batch.forEach(waiting -> {
+                                    if (waiting.isLeased.getAsBoolean()) {
+                                        append(List.of(waiting), cleared);
+                                    } else {
+                                        answer(waiting, new WriteResult.NotTaken(Reason.LAPSED));
+                                    }
+                                });
                             }
                         });
     }
