@@ -2,6 +2,7 @@ package dev.shunt.sources;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
@@ -21,6 +22,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -33,8 +35,11 @@ import org.junit.jupiter.api.io.TempDir;
  * its form. Transaction {@code n} commits at LSN {@code 100 n}, and its changes lie before all commits, as those of a long one do.
  */
 class DebeziumOrderIT {
-    private static final int CASES = 44;
+    private static final int CASES = 52;
     private static final String LEFT_OUT = "__debezium_unavailable_value";
+    private static final String ALTER_B = """
+            {"source":{"snapshot":null},"databaseName":"public","ddl":"ALTER TABLE b %s",
+            "tableChanges":[{"type":"ALTER","id":"\\"public\\".\\"b\\""}]}""";
 
     @TempDir
     private static Path folder;
@@ -43,6 +48,7 @@ class DebeziumOrderIT {
     private static SourceRig rig;
     private static Producer<String, String> producer;
     private static int cases;
+    private static String graph = SourceRig.REJECTS;
 
     /** The case's connector, and the end of its tables' names. Those are a and b, and k, which has no key. */
     private final String name = "c" + cases++;
@@ -54,6 +60,10 @@ class DebeziumOrderIT {
     /** What the reading of the catalog at a snapshot claims to see: all that the case will commit. */
     private String visible = "999999:999999:";
 
+    /** As MySQL's DDL has them. */
+    private String columns = "id INT, v TEXT";
+
+    private int heartbeats;
     private int lastSnapshot;
     /** By table, the rows of that snapshot so far. */
     private final Map<String, Integer> counts = new HashMap<>();
@@ -62,13 +72,13 @@ class DebeziumOrderIT {
     static void start() throws IOException {
         broker = new KafkaBroker(folder.resolve("kafka"));
         rig = new SourceRig(LocalCluster.start(folder, 1));
-        var graph = new StringBuilder(SourceRig.REJECTS);
+
         for (int number = 0; number < CASES; number++) {
-            graph.append("""
+            graph += """
                     CREATE TABLE a_c%1$d (id INT PRIMARY KEY, v TEXT); CREATE TABLE b_c%1$d (id INT PRIMARY KEY, v TEXT);
-                    CREATE TABLE k_c%1$d (id INT, v TEXT);""".formatted(number));
+                    CREATE TABLE k_c%1$d (id INT, v TEXT);""".formatted(number);
         }
-        rig.cluster.apply(graph.toString());
+        rig.cluster.apply(graph);
         producer = broker.producer(Map.of("linger.ms", 0));
     }
 
@@ -616,16 +626,14 @@ class DebeziumOrderIT {
 
     @Test
     void mysqlsDdlStopsTheSourceBeforeLaterChangesIfItMayHaveChangedRows() throws Exception {
-        String ddl = """
-                {"source":{"snapshot":null},"databaseName":"public","ddl":"ALTER TABLE b %s",
-                "tableChanges":[{"type":"ALTER","id":"\\"public\\".\\"b\\""}]}""";
+
         useMySql();
         followAfterASnapshot();
-        produce(name, 0, null, ddl.formatted("ADD w INT DEFAULT 1"));
+        produce(name, 0, null, ALTER_B.formatted("ADD w INT DEFAULT 1"));
         change(1, 1, "b", 0, "u", 1, "x");
         end(1, "b", 1);
         awaitRows("a 1 old", "b 1 x");
-        produce(name, 0, null, ddl.formatted("DROP v, ADD v TEXT"));
+        produce(name, 0, null, ALTER_B.formatted("DROP v, ADD v TEXT"));
         change(2, 1, "b", 0, "c", 2, "y");
         end(2, "b", 1);
         rig.await("source", State.STOPPED, "column v was dropped");
@@ -663,6 +671,76 @@ class DebeziumOrderIT {
         end(1, "k", 1);
         follow("k");
         rig.await("source", State.STOPPED, "has no key, and so no place in the order");
+    }
+
+    @Test
+    void silenceIsLagUntilATransactionEnds() throws Exception {
+        followAfterASnapshot();
+        eventually(() -> assertThat(rig.status("source").lagSeconds()).isGreaterThan(8));
+        eventually(() -> assertThat(lagAfter(() -> end(++heartbeats))).isLessThan(8));
+    }
+
+    @Test
+    void orUntilMysqlsConnectorSendsAHeartbeat() throws Exception {
+        useMySql();
+        broker.createTopic("__debezium-heartbeat." + name, 1);
+        followAfterASnapshot();
+        rig.await("source", State.STREAMING, "heartbeat.interval.ms");
+        assertThat(rig.status("source").lagSeconds()).isGreaterThan(8);
+        eventually(() -> assertThat(lagAfter(() -> produce("__debezium-heartbeat." + name, 0, null, "{}")))
+                .isLessThan(8));
+    }
+
+    @Test
+    void aNewColumnGetsTheLatestValuesOfKeysThatHaveMovedToOtherPartitions() throws Exception {
+        snapshot(1, "b", 1, "last");
+        for (int id = 0; id < 2; id++) {
+            send("a", id, id, logged(1, id + 1, id + 1, "c", id, "old\",\"w\":\"old"));
+        }
+        end(1, "a", 2);
+        for (int id = 0; id < 2; id++) {
+            send("a", 1 - id, id, logged(2, id + 1, id + 101, "u", id, "new\",\"w\":\"new"));
+        }
+        end(2, "a", 2);
+        follow("a", "b");
+        awaitRows("a 0 new", "a 1 new", "b 1 old");
+
+        redefine("a", "v TEXT, w TEXT");
+
+        assertThat(rig.query("SELECT w FROM a_" + name)).containsExactly(List.of("new"), List.of("new"));
+    }
+
+    @Test
+    void aTableIsReadAgainThoughMysqlHasHadNoTransactionSinceItsSnapshot() throws Exception {
+        useMySql();
+        snapshot(1, "a", 1, "first");
+        snapshot(1, "b", 1, "true");
+        announceCounts(clock);
+        follow("a");
+        awaitRows("a 1 old");
+        follow("a", "b");
+        awaitRows("a 1 old", "b 1 old");
+    }
+
+    @Test
+    void mysqlsModifyOfAnyColumnStopsASourceThatFollowsAGeneratedOne() throws Exception {
+        useMySql();
+        columns = "`id` int, `price` decimal(9,4), `v` text GENERATED ALWAYS AS ((`price` * 1000)) STORED";
+        followAfterASnapshot();
+        produce(name, 0, null, ALTER_B.formatted("MODIFY price DECIMAL(9, 2)"));
+        rig.await("source", State.STOPPED, "column v was dropped, replaced, given another type, computed anew");
+    }
+
+    private double lagAfter(ThrowingCallable heartbeat) {
+        clock = Math.max(clock, System.currentTimeMillis());
+        assertThatCode(heartbeat).doesNotThrowAnyException();
+        return rig.status("source").lagSeconds();
+    }
+
+    private void redefine(String table, String besideTheKey) {
+        String start = "%s_%s (id INT PRIMARY KEY, ".formatted(table, name);
+        graph = graph.replace(start + "v TEXT", start + besideTheKey);
+        rig.cluster.apply(graph);
     }
 
     private void useMySql() {
@@ -787,8 +865,8 @@ class DebeziumOrderIT {
                     {"rank":1,"facts":{"public.%s":{"oid":1,"newerThanSnapshot":false,
                     "root":[["1",true,"","",0]],"partitions":[[1,null,1,null,null]]}}}""".formatted(table));
             produceAt(millis, name, """
-                    {"source":{"snapshot":"true"},"ddl":"CREATE TABLE %1$s (id INT, v TEXT)",
-                    "tableChanges":[{"type":"CREATE","id":"\\"public\\".\\"%1$s\\""}]}""".formatted(table));
+                    {"source":{"snapshot":"true"},"ddl":"CREATE TABLE %1$s (%2$s)",
+                    "tableChanges":[{"type":"CREATE","id":"\\"public\\".\\"%1$s\\""}]}""".formatted(table, columns));
         }
         logMessage(millis, "{\"rank\":1,\"visible\":\"%s\",\"tables\":%d}".formatted(visible, counts.size()));
     }

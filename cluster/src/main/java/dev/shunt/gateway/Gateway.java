@@ -67,6 +67,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final CommandSender commands;
     private final Scratch scratch;
     private final Outages outages;
+    private final Supplier<ClusterShape> shape;
     private final long maxWriteBytes;
     private final StatusApi.NodeProcess process;
     private volatile Optional<String> slowIn = Optional.empty();
@@ -82,6 +83,7 @@ public final class Gateway implements Database, Worker.Readers {
         process = StatusApi.NodeProcess.of(incarnation);
         this.incarnation = incarnation;
         this.scratch = scratch;
+        this.shape = shape;
         this.transport = transport;
         this.maxWriteBytes = maxWriteBytes;
         coordinator = new CoordinatorLink(transport);
@@ -103,6 +105,11 @@ public final class Gateway implements Database, Worker.Readers {
         users = new UserCache(coordinator);
         commands = new CommandSender(coordinator, users);
         outages = new Outages(transport, shape);
+    }
+
+    @Override
+    public int featureLevel() {
+        return shape.get().featureLevel();
     }
 
     public boolean isInTouch() {

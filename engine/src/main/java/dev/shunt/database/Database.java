@@ -3,6 +3,7 @@ package dev.shunt.database;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
+import dev.shunt.topology.Format;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -79,6 +80,11 @@ public interface Database {
 
     /** The most bytes of keys and rows that one write may hold. */
     long maxWriteBytes();
+
+    /** The highest that all the cluster's nodes are known to support. */
+    default int featureLevel() {
+        return Format.featureLevel();
+    }
 
     /** What makes this node slow, if the cluster has moved its work away. A client had then better use another. */
     default Optional<String> slowIn() {

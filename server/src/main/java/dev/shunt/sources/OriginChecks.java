@@ -22,9 +22,11 @@ import java.util.TreeMap;
 final class OriginChecks {
     private final Catalog live;
     private final List<SourceFile> definitions;
+    private final int featureLevel;
 
     /** {@code definitions} are those that are to replace or join the live ones. */
-    OriginChecks(Catalog live, List<SourceFile> definitions) {
+    OriginChecks(Catalog live, List<SourceFile> definitions, int featureLevel) {
+        this.featureLevel = featureLevel;
         this.live = live;
         this.definitions = definitions;
     }
@@ -37,8 +39,8 @@ final class OriginChecks {
                                     .map(TableDefinition::fields)
                                     .equals(Optional.of(table.fields())))
                     .toList();
-            if (isChanged && ConnectorCheck.of(spec, tables) instanceof ConnectorCheck.Failed(String why)) {
-                return Optional.of(why);
+            if (isChanged && ConnectorCheck.of(spec, tables, featureLevel) instanceof ConnectorCheck.Failed failed) {
+                return Optional.of(failed.why());
             }
             var matchers = new TreeMap<String, ColumnMatcher>();
             tables.forEach(table -> matchers.put(spec.tables().get(table.name()), ColumnMatcher.of(spec, table)));

@@ -24,7 +24,6 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
@@ -107,18 +106,14 @@ final class Runner {
                             .allMatch(table -> catalog.tables().containsValue(table)
                                     || widenedTables.get().contains(table));
             ReaderActivity now = record.removed() ? REMOVED : outdated ? STARTING : last;
-            long millis = System.currentTimeMillis();
-            OptionalLong idleSince = connector
-                    .filter(_ -> now == last)
-                    .map(ConnectorWatch::idleSinceMillis)
-                    .orElse(OptionalLong.empty());
-            long lagMillis =
-                    Math.max(progress.lag(millis, unpublishedFor.toMillis()), millis - idleSince.orElse(millis));
+            boolean isIdle =
+                    now == last && connector.filter(ConnectorWatch::isIdle).isPresent();
+            long lagMillis = progress.lag(System.currentTimeMillis(), unpublishedFor.toMillis());
             return new SourceStatus(
                     name,
                     record.spec().kind(),
                     now.state(),
-                    detail(now, record.spec(), idleSince.isPresent()),
+                    detail(now, record.spec(), isIdle),
                     record.changes(),
                     record.rejected(),
                     now.lag(),
@@ -226,7 +221,7 @@ final class Runner {
         Catalog catalog = database.recentCatalog();
         List<Catalog.Writable> filled = toFill(record.spec());
         Consumer<Halt> pause = halt -> pauseAfter(withoutFills(halt, record.spec(), filled), catalog);
-        try (var watch = ConnectorWatch.start(register, name, record, catalog);
+        try (var watch = ConnectorWatch.start(register, name, record, catalog, database::featureLevel);
                 var sink = new Sink(
                         database, register, entry, () -> toFill(record.spec()), report -> show(status.of(report)))) {
             connector = Optional.of(watch);

@@ -145,7 +145,7 @@ public final class Sources implements SourceHost {
                 .map(wanted -> declare(new DeclareSources(wanted, true)))
                 .orElseGet(() -> new SourceChanges(List.of()));
         Map<String, SourceSpec> live = register.declared();
-        var checks = new OriginChecks(withClock.get(), request.definitions());
+        var checks = new OriginChecks(withClock.get(), request.definitions(), database.featureLevel());
         request.sources()
                 .orElse(live)
                 .forEach((name, spec) ->

@@ -31,6 +31,7 @@ class InexactValuesTest {
             TIME           | TIMETZ        | 08:00+00            | 10:00+02
             TIME           | TIMESTAMP     |                     | 2024-01-01 10:00
             CHAR(3)        | TEXT          | a                   | 'a '
+            NUMERIC        | CHAR(9)       | 1.5                 | 1.50
             VARCHAR(1)     | TEXT          | a                   | 'a '
             """)
     void aKeyThatCouldBecomeAnothersStopsTheSource(String here, String there, String exact, String inexact)

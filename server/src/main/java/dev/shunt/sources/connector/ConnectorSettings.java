@@ -19,13 +19,16 @@ import java.util.TreeSet;
 
 /** A connector's configuration. It holds passwords, so no value of it, nor any text that was read for it, may reach a message. */
 final class ConnectorSettings {
-    /** They say where transactions end, and whether a snapshot is whole. */
+    /** They say where transactions end, whether a snapshot is whole, and which columns are sent. */
     private static final List<String> FOR_READER = List.of(
             "connector.class",
             "topic.prefix",
             "notification.sink.topic.name",
             "signal.data.collection",
-            "signal.enabled.channels");
+            "signal.enabled.channels",
+            "topic.heartbeat.prefix",
+            "column.include.list",
+            "column.exclude.list");
 
     private final Map<String, String> values;
 

@@ -9,9 +9,8 @@ import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.value.SqlException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
+import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -26,9 +25,11 @@ public final class ConnectorWatch implements AutoCloseable {
     private final SourceSpec spec;
     private final List<TableDefinition> tables;
     private final Thread thread;
-    private volatile OptionalLong idleSinceMillis = OptionalLong.empty();
+    private final IntSupplier level;
+    private volatile boolean isIdle;
 
-    private ConnectorWatch(Register register, String source, SourceSpec spec, Catalog catalog) {
+    private ConnectorWatch(Register register, String source, SourceSpec spec, Catalog catalog, IntSupplier level) {
+        this.level = level;
         this.register = register;
         this.source = source;
         this.spec = spec;
@@ -38,19 +39,25 @@ public final class ConnectorWatch implements AutoCloseable {
         thread = Thread.ofVirtual().name("connector-" + source).unstarted(this::watch);
     }
 
-    /** @throws Halt unless a run may begin from this record */
-    public static ConnectorWatch start(Register register, String source, SourceRecord record, Catalog catalog) {
-        var watch = new ConnectorWatch(register, source, record.spec(), catalog);
+    /**
+     * @param level the cluster's feature level
+     * @throws Halt unless a run may begin from this record
+     */
+    public static ConnectorWatch start(
+            Register register, String source, SourceRecord record, Catalog catalog, IntSupplier level) {
+        var watch = new ConnectorWatch(register, source, record.spec(), catalog, level);
         switch (watch.check()) {
-            case ConnectorCheck.Failed(String why) -> throw Halt.stopped(why);
+            case ConnectorCheck.Failed failed ->
+                throw Halt.stopped(upgradeStepOf(failed, record).orElse(failed.why()));
             case ConnectorCheck.Unknown(String why) -> {
                 if (record.connectorSettings().isEmpty()) {
                     throw Halt.retrying(why);
                 }
             }
-            case ConnectorCheck.Passed(Optional<Map<String, String>> settings) -> {
-                if (!settings.equals(record.connectorSettings())) {
-                    watch.note(settings);
+            case ConnectorCheck.Passed passed -> {
+                if (!record.withPassedConnector(passed.settings(), passed.level())
+                        .equals(record)) {
+                    watch.note(passed);
                     throw Halt.restarting("its connector has been checked");
                 }
             }
@@ -61,9 +68,9 @@ public final class ConnectorWatch implements AutoCloseable {
         return watch;
     }
 
-    /** Since when the connector has been seen to send nothing. Its topics then say nothing of how far its database has moved on. */
-    public OptionalLong idleSinceMillis() {
-        return idleSinceMillis;
+    /** Whether Kafka Connect last said that it has failed, or is paused or stopped. */
+    public boolean isIdle() {
+        return isIdle;
     }
 
     @Override
@@ -84,19 +91,17 @@ public final class ConnectorWatch implements AutoCloseable {
     }
 
     private void noteWhetherIdle() {
-        long now = System.currentTimeMillis();
-        boolean isIdle = spec.kafka()
+        isIdle = spec.kafka()
                 .flatMap(SourceSpec.Kafka::connector)
                 .flatMap(KafkaConnectApi::of)
                 .filter(KafkaConnectApi::isIdle)
                 .isPresent();
-        idleSinceMillis = isIdle ? OptionalLong.of(idleSinceMillis.orElse(now)) : OptionalLong.empty();
     }
 
     private void checkAgain() {
         try {
-            if (check() instanceof ConnectorCheck.Passed(Optional<Map<String, String>> settings)) {
-                note(settings);
+            if (check() instanceof ConnectorCheck.Passed passed) {
+                note(passed);
             }
         } catch (SqlException _) {
             // The log was out of reach, and is tried again.
@@ -106,15 +111,24 @@ public final class ConnectorWatch implements AutoCloseable {
     /** A failure is noted with its time, as only a snapshot from after then can be trusted. */
     private ConnectorCheck check() {
         long askedAt = System.currentTimeMillis();
-        ConnectorCheck verdict = ConnectorCheck.of(spec, tables);
-        if (verdict instanceof ConnectorCheck.Failed) {
-            update(record -> record.withFailedConnector(askedAt));
+        ConnectorCheck verdict = ConnectorCheck.of(spec, tables, level.getAsInt());
+        if (verdict instanceof ConnectorCheck.Failed failed) {
+            update(record -> upgradeStepOf(failed, record).isPresent()
+                    ? record.withConnectorSettings(Optional.empty())
+                    : record.withFailedConnector(askedAt));
         }
         return verdict;
     }
 
-    private void note(Optional<Map<String, String>> settings) {
-        update(record -> record.withConnectorSettings(settings));
+    /** A source keeps its position over demands that are newer than that. */
+    private static Optional<String> upgradeStepOf(ConnectorCheck.Failed failed, SourceRecord record) {
+        return failed.upgradeStep()
+                .filter(_ -> record.position().or(record::positionBeforeReset).isPresent()
+                        && record.connectorLevel().orElse(Demands.EARLIER_LEVEL) <= Demands.EARLIER_LEVEL);
+    }
+
+    private void note(ConnectorCheck.Passed passed) {
+        update(record -> record.withPassedConnector(passed.settings(), passed.level()));
     }
 
     private void update(UnaryOperator<SourceRecord> change) {

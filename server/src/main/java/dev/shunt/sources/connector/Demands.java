@@ -2,11 +2,13 @@ package dev.shunt.sources.connector;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.sources.postgres.HeartbeatQuery;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.regex.PatternSyntaxException;
@@ -19,6 +21,9 @@ final class Demands {
             return settings.get(setting).map(allowed::test).orElse(isMetByDefault);
         }
     }
+
+    /** The feature level of the last release, which demanded less. */
+    static final int EARLIER_LEVEL = 4;
 
     private static final List<Demand> OF_ALL = List.of(
             set("provide.transaction.metadata", "true"),
@@ -94,8 +99,13 @@ final class Demands {
 
     private Demands() {}
 
-    /** What must be done to a connector that is to feed this source. It repeats none of its values. */
-    static List<String> unmetBy(ConnectorSettings settings, SourceSpec source, List<TableDefinition> tables) {
+    /**
+     * What must be done to a connector that is to feed this source. It repeats none of its values.
+     *
+     * @param level the cluster's feature level. Nodes of level 4 take any other heartbeat than their own for a lapse
+     */
+    static List<String> unmetBy(
+            ConnectorSettings settings, SourceSpec source, List<TableDefinition> tables, int level) {
         String kind = settings.get("connector.class").orElse("").replaceAll(".*\\.|Connector$", "");
         boolean isPostgres = kind.equals("Postgres");
         if (!isPostgres && !kind.equals("MySql") && !kind.equals("MariaDb")) {
@@ -105,7 +115,7 @@ final class Demands {
         List<String> toSet = Stream.of(
                         OF_ALL,
                         isPostgres ? OF_POSTGRES : OF_MYSQL,
-                        isPostgres ? ofDecimals(source, tables) : List.<Demand>of(),
+                        isPostgres ? ofDecimals(source, tables) : ofYears(source, tables, level),
                         ofSchemas(source.kafka().orElseThrow()))
                 .flatMap(List::stream)
                 .filter(demand -> !demand.isMetBy(settings))
@@ -129,29 +139,47 @@ final class Demands {
                 .flatMap(topic -> whyNotFilled(topic, settings, isPostgres ? "schema" : "database").stream())
                 .forEach(unmet::add);
         String query = HeartbeatQuery.of(settings.publication());
+        String given =
+                settings.get(HEARTBEAT).orElse("").replaceAll("\\s+", " ").replaceFirst(" ?;$", "");
         if (isPostgres
-                && !query.equals(settings.get(HEARTBEAT)
-                        .orElse("")
-                        .replaceAll("\\s+", " ")
-                        .replaceFirst(" ?;$", ""))) {
-            unmet.add("set %s to \"%s\"".formatted(HEARTBEAT, query));
+                && !given.equals(query)
+                && (level > EARLIER_LEVEL || !given.equals(HeartbeatQuery.ofLevelFour(settings.publication())))) {
+            // A source's status has room only for the beginning of it.
+            unmet.add(
+                    level > EARLIER_LEVEL
+                            ? "as in docs/debezium-heartbeat.sql, set %s to \"%s\"".formatted(HEARTBEAT, query)
+                            : "set %s to \"%s\""
+                                    .formatted(HEARTBEAT, HeartbeatQuery.ofLevelFour(settings.publication())));
         }
         return unmet;
     }
 
     /** A precise NaN is sent as NULL. One who declares such decimals all the same is stopped at the first NULL instead. */
     private static List<Demand> ofDecimals(SourceSpec source, List<TableDefinition> tables) {
-        boolean mayBeNull = tables.stream()
-                .anyMatch(table -> table.columns().stream()
-                        .anyMatch(column -> column.type().kind().element() == Type.Kind.NUMERIC
-                                && !column.notNull()
-                                && !source.localColumnsOf(table.name()).contains(column.name())));
+        boolean mayBeNull = followedColumns(source, tables)
+                .anyMatch(column -> column.type().kind().element() == Type.Kind.NUMERIC && !column.notNull());
         return mayBeNull
                         && !source.kafka()
                                 .flatMap(SourceSpec.Kafka::decimals)
                                 .equals(Optional.of(SourceSpec.Decimals.PRECISE))
                 ? List.of(set("decimal.handling.mode", "string"))
                 : List.of();
+    }
+
+    /** By default, MySQL's connector moves the years 1 to 99 to between 1970 and 2069. */
+    private static List<Demand> ofYears(SourceSpec source, List<TableDefinition> tables, int level) {
+        var dated = Set.of(Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ);
+        return level > EARLIER_LEVEL
+                        && followedColumns(source, tables)
+                                .anyMatch(column -> dated.contains(column.type().kind()))
+                ? List.of(set("enable.time.adjuster", "false"))
+                : List.of();
+    }
+
+    private static Stream<ColumnDefinition> followedColumns(SourceSpec source, List<TableDefinition> tables) {
+        return tables.stream()
+                .flatMap(table -> table.columns().stream()
+                        .filter(column -> !source.localColumnsOf(table.name()).contains(column.name())));
     }
 
     /** A declaration can vouch for the decimals. It cannot for times, whose unit differs from column to column. */
@@ -176,7 +204,7 @@ final class Demands {
                 .map(list -> "let %s through %s".formatted(table, list));
     }
 
-    private static Optional<String> listAgainst(String name, String kind, ConnectorSettings settings) {
+    static Optional<String> listAgainst(String name, String kind, ConnectorSettings settings) {
         String included = kind + ".include.list";
         String excluded = kind + ".exclude.list";
         if (settings.get(included).filter(patterns -> !matches(patterns, name)).isPresent()) {

@@ -14,7 +14,8 @@ import java.util.Optional;
 /**
  * Judges the records of one topic that lack a column's field. No record says why, so only a reading from the topic's beginning can
  * excuse one. Plain JSON is excused once any record has the field. Debezium's whole rows are if the origin added the column later,
- * with no default, as they are then NULL there too.
+ * with no default, as they are then NULL there too. A source that follows the origin learns that from the {@link TableFacts}, as the
+ * connector may also have left the column out. One that follows only its topics goes by the records' schemas.
  */
 final class AbsentFields {
     /** A whole row that had or lacked some column. */
@@ -27,7 +28,9 @@ final class AbsentFields {
     private final Target target;
     private final ColumnMatcher matcher;
     private final String origin;
-    private final boolean needsSchemas;
+    /** Present if the source follows the origin: the columns that no earlier reading has judged. */
+    private final Optional<List<String>> unjudged;
+
     private boolean fromBeginning;
     /** By column, the earliest row that had it, and the latest that did not. */
     private final Sight[] firstWith;
@@ -38,12 +41,11 @@ final class AbsentFields {
 
     /** @param fromBeginning whether it will be shown all that the topic has, in a first reading or one after a reset or a new column */
     AbsentFields(Target target, String topic, boolean fromBeginning) {
-        this(target, topic, fromBeginning, false);
+        this(target, topic, fromBeginning, Optional.empty());
     }
 
-    /** @param needsSchemas whether older rows must be the origin's, so that only a schema can show that a new column has no default */
-    AbsentFields(Target target, String topic, boolean fromBeginning, boolean needsSchemas) {
-        this.needsSchemas = needsSchemas;
+    AbsentFields(Target target, String topic, boolean fromBeginning, Optional<List<String>> unjudged) {
+        this.unjudged = unjudged;
         this.target = target;
         this.fromBeginning = fromBeginning;
         matcher = target.matcher();
@@ -61,7 +63,7 @@ final class AbsentFields {
     /**
      * For Debezium's {@code after}. A column that it lacks is to be NULL, whatever its default here.
      *
-     * @param millis when the origin wrote it, which orders the rows of different partitions
+     * @param millis orders the rows of different partitions: when it was sent if the source follows the origin, and else when it was written
      */
     Match inWholeRow(JsonNode row, JsonNode schema, long millis) {
         return fromBeginning
@@ -122,26 +124,37 @@ final class AbsentFields {
         return match;
     }
 
-    private boolean mayHaveDefault(JsonNode struct, String name) {
-        return (needsSchemas && !struct.isObject())
-                || struct.path("fields")
-                        .valueStream()
-                        .anyMatch(field -> name.equals(field.path("field").textValue())
-                                && (field.hasNonNull("default")
-                                        || !field.path("optional").asBoolean(true)));
+    private static boolean mayHaveDefault(JsonNode struct, String name) {
+        return struct.path("fields")
+                .valueStream()
+                .anyMatch(field -> name.equals(field.path("field").textValue())
+                        && (field.hasNonNull("default")
+                                || !field.path("optional").asBoolean(true)));
     }
 
     private Optional<Integer> firstDoubt() {
         for (int column = 0; column < firstWith.length; column++) {
-            if (lastWithout[column] != null && !isExcused(lastWithout[column], firstWith[column])) {
+            if (lastWithout[column] != null && !isExcused(column)) {
                 return Optional.of(column);
             }
         }
         return Optional.empty();
     }
 
-    /** If another field went as this one came, that may have been its name. */
-    private boolean isExcused(Sight without, Sight with) {
+    private boolean isExcused(int column) {
+        Sight without = lastWithout[column];
+        Sight with = firstWith[column];
+        if (unjudged.isPresent()) {
+            boolean wasAbsent = target.facts().wasAbsentAt(matcher, column, without.millis);
+            return with == null
+                    ? wasAbsent
+                    : without.millis <= with.millis
+                            && (wasAbsent
+                                    || !unjudged.get()
+                                            .contains(target.columnNames().get(column)));
+        }
+        // If another field went as this one came, that may have been its name.
+
         return with != null
                 && (isSparse
                         || (without.isBefore(with) && !with.hasDefault && with.fields.containsAll(without.fields)));
@@ -152,7 +165,7 @@ final class AbsentFields {
         gone.removeAll(firstWith[column].fields);
         String name = target.columnNames().get(column);
         String cause = gone.isEmpty()
-                ? "the origin may have added it with a default, which they do not show;"
+                ? "the origin may have added it with a default, which they do not show, or the connector left it out;"
                 : "if it was called %1$s then, declare columns.%2$s.%3$s = [\"%3$s\", \"%1$s\"]; otherwise"
                         .formatted(gone.getFirst(), target.name(), name);
         return Halt.stopped(

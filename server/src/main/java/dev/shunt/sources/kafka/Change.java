@@ -37,12 +37,12 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
     record Garbage(Unreadable why) implements Kind {}
 
     static Change of(ConsumerRecord<byte[], byte[]> record, RecordDecoder decoder) {
+        var value = new Document(MissingNode.getInstance(), MissingNode.getInstance());
         try {
-            Document value = decoder.parse(record.value());
+            value = decoder.parse(record.value());
             return new Change(record, value, kindOf(value.payload()));
         } catch (Unreadable why) {
-            return new Change(
-                    record, new Document(MissingNode.getInstance(), MissingNode.getInstance()), new Garbage(why));
+            return new Change(record, value, new Garbage(why));
         }
     }
 

@@ -1,6 +1,8 @@
 package dev.shunt.sources.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.shunt.sources.sink.TableFacts;
 import dev.shunt.sources.sink.Unreadable;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -26,6 +28,12 @@ final class DdlWatch extends SchemaWatch {
     @Override
     void readFor(Optional<Ends.End> end) {
         readWhile(() -> true, end.map(Ends.End::sentMillis).orElse(Long.MAX_VALUE));
+    }
+
+    @Override
+    boolean readDefinitions() {
+        readWhile(() -> !isSettled(), Long.MAX_VALUE);
+        return isSettled();
     }
 
     @Override
@@ -65,9 +73,16 @@ final class DdlWatch extends SchemaWatch {
             }
             if (isOfSnapshot) {
                 if (named.contains(table) && describedAs(table).isEmpty() && isDefinition(event)) {
-                    describe(table, new Described(Set.of(), Set.of(), Optional.empty(), 0));
+                    describe(
+                            table,
+                            new Described(
+                                    Set.of(),
+                                    Set.of(),
+                                    Optional.empty(),
+                                    0,
+                                    Optional.of(MySqlFacts.atSnapshot(ddl, columnsIn(event, table)))));
                 }
-            } else if ((named.contains(table) && !follow(table, ddl))
+            } else if ((named.contains(table) && !follow(table, ddl, columnsIn(event, table), record.timestamp()))
                     || (ddl.dropsDatabase() && name.equalsIgnoreCase(Ends.topicOf(prefix, affected + "." + parts[1])))
                     || ddl.moves(parts[0], parts[1], affected)) {
                 spoil(
@@ -88,20 +103,40 @@ final class DdlWatch extends SchemaWatch {
                         .isPresent();
     }
 
-    private boolean follow(OriginTable table, MySqlDdl ddl) {
+    private boolean follow(OriginTable table, MySqlDdl ddl, JsonNode columns, long sentMillis) {
         Optional<Described> earlier = describedAs(table);
         var altered = new TreeSet<>(earlier.map(Described::altered).orElse(Set.of()));
         var renamed = new TreeSet<>(earlier.map(Described::renamed).orElse(Set.of()));
         boolean keepsRows = ddl.keepsRows(altered, renamed);
-        earlier.ifPresent(_ -> describe(table, new Described(altered, renamed, Optional.empty(), 0)));
+        earlier.ifPresent(known -> {
+            TableFacts facts = MySqlFacts.after(known.facts(), ddl, columns, sentMillis);
+            if (ddl.retypesAColumn()) {
+                altered.addAll(MySqlFacts.generatedIn(facts));
+            }
+            describe(table, new Described(altered, renamed, Optional.empty(), 0, Optional.of(facts)));
+        });
         return keepsRows;
     }
 
     private Set<OriginTable> tablesIn(JsonNode event) {
         var named = new LinkedHashSet<OriginTable>();
         for (JsonNode change : event.path("tableChanges")) {
-            tableNamed(change.path("id").asText().replace("\"", "")).ifPresent(named::add);
+            tableOf(change).ifPresent(named::add);
         }
         return named;
+    }
+
+    /** As the table has them after the statement. */
+    private JsonNode columnsIn(JsonNode event, OriginTable table) {
+        return event.path("tableChanges")
+                .valueStream()
+                .filter(change -> tableOf(change).equals(Optional.of(table)))
+                .map(change -> change.at("/table/columns"))
+                .findFirst()
+                .orElse(MissingNode.getInstance());
+    }
+
+    private Optional<OriginTable> tableOf(JsonNode change) {
+        return tableNamed(change.path("id").asText().replace("\"", ""));
     }
 }

@@ -6,6 +6,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -33,6 +35,7 @@ final class Intake {
     private long round;
     private long nextRoundAt;
 
+    /** @param topics that of the transactions comes first */
     Intake(
             Consumer<byte[], byte[]> consumer,
             TopicAdmin admin,
@@ -62,7 +65,15 @@ final class Intake {
             consumer.assign(lanes.keySet());
             found.forEach(lane -> consumer.seek(lane.partition(), lane.fetched()));
         }
-        ends().forEach((partition, end) -> lanes.get(partition).endAt(end));
+        // The brokers answer at different moments. What was in any topic before a transaction's end must be in that
+        // end's round.
+        Map<Boolean, List<TopicPartition>> isFirst = lanes.keySet().stream()
+                .collect(Collectors.partitioningBy(
+                        partition -> partition.topic().equals(topics.getFirst().name())));
+        Stream.of(isFirst.get(true), isFirst.get(false))
+                .filter(partitions -> !partitions.isEmpty())
+                .forEachOrdered(partitions -> admin.endsOf(partitions)
+                        .forEach((partition, end) -> lanes.get(partition).endAt(end)));
         round++;
         nextRoundAt = System.nanoTime() + LONGEST_ROUND.toNanos();
     }

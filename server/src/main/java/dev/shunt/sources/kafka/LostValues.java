@@ -4,6 +4,8 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.TableFacts;
+import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import dev.shunt.value.Type;
 import java.util.Optional;
@@ -23,7 +25,14 @@ record LostValues(SourceSpec.Kafka spec) {
                 && change.payload().path("source").path("connector").asText().equals("postgresql");
     }
 
-    void requireNone(ColumnDefinition column, Document field) {
+    void requireNone(Target table, int number, Document field) {
+        ColumnDefinition column = table.columns().get(number);
+        if (field.payload().isNull() && table.has(number, TableFacts.Trait.DECIMALS)) {
+            throw new Unreadable(
+                    column,
+                    "Debezium sends null for a NUMERIC[] that is NULL, holds NaN, or is large and unchanged; make the"
+                            + " column local, or at the origin JSONB or NOT NULL with REPLICA IDENTITY FULL, and have the connector take a new snapshot");
+        }
         find(column.type(), field.payload(), field.schema()).ifPresent(why -> {
             throw new Unreadable(column, why + ", and have the connector take a new snapshot");
         });

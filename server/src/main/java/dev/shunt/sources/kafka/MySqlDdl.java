@@ -7,6 +7,8 @@ import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** One of MySQL's statements of DDL. It knows the forms that change no rows, and takes every other for one that does. */
 final class MySqlDdl {
@@ -40,6 +42,9 @@ final class MySqlDdl {
     private static final Pattern DROP_OR_MODIFY = Pattern.compile("(?:DROP|MODIFY)" + COLUMN + ".*");
     private static final Pattern CHANGE = Pattern.compile("CHANGE" + COLUMN + " (\\S+) .*");
     private static final Pattern RENAME = Pattern.compile("RENAME COLUMN (\\S+) TO (\\S+)");
+
+    private static final Pattern CREATE = Pattern.compile("CREATE [^(]*\\( (.*)");
+    private static final Pattern GENERATED = Pattern.compile("(\\S+) .* AS \\( .*");
 
     /** In capitals, with a space between tokens. A quoted name has a backtick before it, and NUL for each space. */
     private final String text;
@@ -96,6 +101,43 @@ final class MySqlDdl {
         return alter.matches()
                 ? clausesOf(alter.group(1)).stream().allMatch(clause -> follow(clause, altered, renamed))
                 : HARMLESS.matcher(text).matches();
+    }
+
+    /** Those of a {@code CREATE TABLE}. */
+    Set<String> generatedColumns() {
+        return namesIn(CREATE, GENERATED);
+    }
+
+    /** It leaves out those that it adds only if they do not exist. */
+    Set<String> addedColumns() {
+        return text.contains(" IF NOT EXISTS ") ? Set.of() : namesIn(ALTER, ADD);
+    }
+
+    /** The server then computes the generated columns again, and logs no row. */
+    boolean retypesAColumn() {
+        return clausesIn(ALTER).anyMatch(clause -> clause.startsWith("MODIFY ") || clause.startsWith("CHANGE "));
+    }
+
+    List<String> newNamesOf(Set<String> columns) {
+        return RENAME.matcher(text)
+                .results()
+                .filter(rename -> columns.contains(nameIn(rename, 1)))
+                .map(rename -> nameIn(rename, 2))
+                .toList();
+    }
+
+    private Set<String> namesIn(Pattern statement, Pattern clause) {
+        return clausesIn(statement)
+                .filter(HARMLESS_CLAUSE.asMatchPredicate().negate())
+                .map(clause::matcher)
+                .filter(Matcher::matches)
+                .map(match -> nameIn(match, 1))
+                .collect(Collectors.toSet());
+    }
+
+    private Stream<String> clausesIn(Pattern statement) {
+        Matcher list = statement.matcher(text);
+        return list.matches() ? clausesOf(list.group(1)).stream() : Stream.empty();
     }
 
     private static boolean follow(String clause, Set<String> altered, Set<String> renamed) {

@@ -3,7 +3,6 @@ package dev.shunt.sources.kafka;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.dataflow.RowChange;
-import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.UnfilledRows;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** By key, what a topic's records so far say of its table's hidden columns. It stops the run at a row for which they do not. */
@@ -25,6 +25,7 @@ final class NewValues implements UnfilledRows, AutoCloseable {
     private final Target target;
     private final List<Integer> columns;
     private final ScratchMap values;
+    private final LatestRecords latest;
     private final AbsentFields absent;
     private final RecordDecoder decoder;
     private final RowIds rowIds;
@@ -34,13 +35,16 @@ final class NewValues implements UnfilledRows, AutoCloseable {
 
     private final Map<Integer, Repeats> repeats = new HashMap<>();
 
-    NewValues(SourceSpec.Kafka spec, Target target, Offsets position, boolean isCompacted, ScratchMap scratch) {
+    NewValues(
+            SourceSpec.Kafka spec, Target target, Offsets position, boolean isCompacted, Supplier<ScratchMap> scratch) {
         this.target = target;
         this.isCompacted = isCompacted;
         Offsets.Topic topic = position.tables().get(target.id());
         columns = target.hiddenColumns();
-        values = scratch;
-        absent = new AbsentFields(target, topic.name(), true, !spec.followsOnlyTopics());
+        values = scratch.get();
+        latest = new LatestRecords(scratch.get());
+        absent = new AbsentFields(
+                target, topic.name(), true, Optional.of(target.hiddenNames()).filter(_ -> !spec.followsOnlyTopics()));
         decoder = new RecordDecoder(spec, target, absent, false);
         rowIds = new RowIds(topic.name(), topic.id());
         snapshot = position.origin().flatMap(origin -> origin.snapshots().complete());
@@ -48,17 +52,27 @@ final class NewValues implements UnfilledRows, AutoCloseable {
 
     /** Deletions do not matter, as only the rows that the table has are filled. */
     void take(ConsumerRecord<byte[], byte[]> record) {
+        if (record.value() == null) {
+            return;
+        }
+        Change change = Change.of(record, decoder);
         try {
-            if (record.value() != null
-                    && valueOf(record)
-                                    .map(value -> decoder.decode(record.key(), value))
-                                    .orElse(null)
-                            instanceof Effect.Upsert upsert) {
+            if (isNew(change) && decoder.decode(record, change.value()) instanceof Effect.Upsert upsert) {
                 byte[] key = keyOf(record, upsert.row());
-                values.put(key, encode(record, upsert, key));
+                switch (latest.offer(key, change)) {
+                    case NEXT ->
+                        values.put(
+                                key,
+                                encode(
+                                        upsert,
+                                        isCompacted || RowWriter.changesKey(record) ? UNKNOWN : values.get(key)));
+                    // A record between the two may lie in a third partition.
+                    case LATER -> values.put(key, encode(upsert, UNKNOWN));
+                    case EARLIER -> {}
+                }
             }
         } catch (Unreadable _) {
-            doubt(record);
+            doubt(change);
         }
     }
 
@@ -89,38 +103,39 @@ final class NewValues implements UnfilledRows, AutoCloseable {
     @Override
     public void close() {
         values.close();
+        latest.close();
     }
 
-    /** Empty if a snapshot has replaced it, or it has been sent before. */
-    private Optional<Document> valueOf(ConsumerRecord<byte[], byte[]> record) {
+    /** False if a snapshot has replaced it, or it has been sent before. */
+    private boolean isNew(Change change) {
         if (snapshot.isEmpty()) {
-            return Optional.of(decoder.parse(record.value()));
-        }
-        Change change = Change.of(record, decoder);
-        if (change.sentMillis() < snapshot.get().sentMillis() && !snapshot.get().holds(change)) {
-            return Optional.empty();
+            return true;
+        } else if (change.sentMillis() < snapshot.get().sentMillis()
+                && !snapshot.get().holds(change)) {
+            return false;
         } else if (change.kind() instanceof Change.Logged logged) {
             Repeats seen = repeats.computeIfAbsent(
-                    record.partition(), _ -> new Repeats(Repeats.Mark.NONE, !target.hasRowId()));
+                    change.record().partition(), _ -> new Repeats(Repeats.Mark.NONE, !target.hasRowId()));
             if (seen.isOne(change, logged)) {
                 if (isCompacted) {
                     // Its first copy may be gone.
-                    doubt(record);
+                    doubt(change);
                 }
-                return Optional.empty();
+                return false;
             }
             seen.add(change, logged);
         }
-        return Optional.of(change.value());
+        return true;
     }
 
-    private byte[] encode(ConsumerRecord<?, ?> record, Effect.Upsert upsert, byte[] key) {
+    /** @param last the values just before this change, if they are known */
+    private byte[] encode(Effect.Upsert upsert, byte[] last) {
         Object[] own = columns.stream().map(column -> upsert.row()[column]).toArray();
         if (Collections.disjoint(columns, upsert.unchanged())
                 && Collections.disjoint(columns, upsert.nullOrUnchanged())) {
             return RowCodec.encode(own);
         }
-        byte[] last = isCompacted || RowWriter.changesKey(record) ? null : values.get(key);
+
         if (last == null || Arrays.equals(last, UNKNOWN)) {
             return UNKNOWN;
         }
@@ -134,10 +149,14 @@ final class NewValues implements UnfilledRows, AutoCloseable {
         return RowCodec.encode(own);
     }
 
-    private void doubt(ConsumerRecord<byte[], byte[]> record) {
+    private void doubt(Change change) {
+        ConsumerRecord<byte[], byte[]> record = change.record();
         try {
             if (!target.hasRowId()) {
-                values.put(keyOf(record, decoder.keyOfRejected(record.key(), record.value())), UNKNOWN);
+                byte[] key = keyOf(record, decoder.keyOfRejected(record.key(), record.value()));
+                if (latest.offer(key, change) != LatestRecords.Rank.EARLIER) {
+                    values.put(key, UNKNOWN);
+                }
             }
         } catch (Unreadable _) {
             // No row has a key that is unreadable.

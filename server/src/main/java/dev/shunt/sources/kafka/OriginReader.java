@@ -51,6 +51,7 @@ final class OriginReader {
     private final SchemaWatch schema;
     private final Intake intake;
     private final Committer committer;
+    private final Liveness liveness;
     /** Those that have no position, until the source has caught up. */
     private final List<OriginTable> newcomers = new ArrayList<>();
     /** While the tables that are read again have not come up to the others, where those stand. */
@@ -81,6 +82,8 @@ final class OriginReader {
         notifications = new Notifications(connector, seen.heardMillis());
         snapshots = new Snapshots(connector, topics.values(), notifications, seen);
         overlap = new SnapshotOverlap(sink);
+        liveness = new Liveness(
+                connector, isPostgres, clients.admin(), sink.record().currentAtMillis());
         var holes = new Holes(clients.fetcher(), clients.consumer());
         topics.forEach((name, topic) -> {
             Target target = sink.target(name);
@@ -95,14 +98,14 @@ final class OriginReader {
         resumes = new Resumes(origin.flatMap(Offsets.Origin::pause), notifications.restarts());
         Optional<SchemaWatch.Watched> watched = origin.flatMap(Offsets.Origin::schema);
         schema = isPostgres
-                ? new CatalogWatch(prefix, connector.get("publication.name"), tables, snapshots, watched)
+                ? new CatalogWatch(prefix, connector, tables, snapshots, watched)
                 : new DdlWatch(prefix, tables, snapshots, watched);
         intake = new Intake(
                 clients.consumer(),
                 clients.admin(),
                 holes,
                 Stream.concat(
-                                Stream.of(notifications.topic(), ends.topic(), schema.topic()),
+                                Stream.of(ends.topic(), notifications.topic(), schema.topic()),
                                 tables.stream().map(OriginTable::topic))
                         .toList(),
                 sink::currentAtMillis);
@@ -120,6 +123,7 @@ final class OriginReader {
                 target,
                 start.orElseGet(() -> Offsets.Topic.unread(topic, "")),
                 start.isEmpty(),
+                position.isEmpty() ? target.columnNames() : sink.addedColumns(target),
                 holes,
                 snapshots,
                 overlap,
@@ -215,15 +219,26 @@ final class OriginReader {
     }
 
     private Step step() {
-        if (ahead.filter(others -> ends.offset() >= offsetOf(others)).isPresent()) {
-            ends.goOnFrom(ahead.get().commits());
-            ahead = Optional.empty();
-        }
         if (isInSnapshot || catchingUpTo.isPresent()) {
             active().forEach(this::dropReplaced);
+            boolean awaitsDefinitions = (isInSnapshot || ahead.isPresent()) && !schema.readDefinitions();
+            if (!intake.isSettled()) {
+                return Step.NEEDS_RECORDS;
+            } else if (awaitsDefinitions
+                    && snapshots.next().isEmpty()
+                    && tables.stream().noneMatch(OriginTable::isSpoilt)) {
+                awaited = Optional.of(schema.awaited());
+                return Step.NEEDS_A_ROUND;
+            }
+        }
+        if (ahead.filter(others -> ends.offset() >= offsetOf(others)).isPresent()) {
+            // If no transaction has followed the snapshot, none has brought its rows along.
+            active().forEach(table -> table.changes().takeWhile(snapshots::isOfLastComplete));
             if (!intake.isSettled()) {
                 return Step.NEEDS_RECORDS;
             }
+            ends.goOnFrom(ahead.get().commits());
+            ahead = Optional.empty();
         }
         if (isInSnapshot) {
             return continueSnapshot();
@@ -334,6 +349,7 @@ final class OriginReader {
         ends.pass(isCounted);
         tables.forEach(OriginTable::writeStaged);
         overlap.pass(end);
+        liveness.pass(end);
         tables.forEach(table -> table.changes().endTransaction());
         boolean isRecent = catchingUpTo.filter(last -> end.offset() >= last).isPresent();
         endTransaction(isCounted && (isRecent || catchingUpTo.isEmpty()));
@@ -435,6 +451,7 @@ final class OriginReader {
         ends.startOver();
         resumes.startOver();
         schema.startOver();
+        liveness.pass(report);
         tables.forEach(OriginTable::beginSnapshot);
         if (report.outcome() == Outcome.ABANDONED) {
             spoil("the connector did not finish its snapshot");
@@ -528,11 +545,12 @@ final class OriginReader {
 
     private void report() {
         long now = System.currentTimeMillis();
+        long provedAt = liveness.provedAtMillis();
         var last = new HashMap<TopicPartition, Long>(intake.ends());
         last.remove(new TopicPartition(notifications.topic().name(), 0));
         last.keySet()
                 .removeIf(partition -> partition.topic().equals(schema.topic().name()));
-        sink.noteEnd(now, () -> !isCopying() && committer.lag(last) == 0);
+        sink.noteEnd(now, provedAt, () -> !isCopying() && committer.lag(last) == 0);
         String absent = tables.stream()
                 .map(OriginTable::topic)
                 .filter(topic -> topic.all().isEmpty())
@@ -543,7 +561,8 @@ final class OriginReader {
                 isCopying() ? State.COPYING : State.STREAMING,
                 awaited.orElse(last.size() + " partitions")
                         + (absent.isEmpty() ? "" : "; no topic yet: " + absent)
-                        + fills.describe(),
+                        + fills.describe()
+                        + (isCopying() ? "" : liveness.describe()),
                 Optional.of(committer.lag(last)));
     }
 }

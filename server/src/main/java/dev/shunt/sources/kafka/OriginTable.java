@@ -51,13 +51,17 @@ final class OriginTable {
     /** Whether there were any as that snapshot began. */
     private boolean hadRows;
 
-    /** @param isReadAgain whether its rows are replaced by what the topic has */
+    /**
+     * @param isReadAgain whether its rows are replaced by what the topic has
+     * @param newColumns those that it has not followed from this topic so far
+     */
     OriginTable(
             SourceSpec.Kafka spec,
             Sink sink,
             Target target,
             Offsets.Topic start,
             boolean isReadAgain,
+            List<String> newColumns,
             Holes holes,
             Snapshots snapshots,
             SnapshotOverlap overlap,
@@ -70,7 +74,7 @@ final class OriginTable {
         this.holes = holes;
         this.snapshots = snapshots;
         topic = isReadAgain ? new TopicLanes(start, Long.MAX_VALUE) : new TopicLanes(start);
-        absent = new AbsentFields(target, start.name(), isReadAgain, true);
+        absent = new AbsentFields(target, start.name(), isReadAgain, Optional.of(newColumns));
         var decoder = new RecordDecoder(spec, target, absent, false);
         writer = new RowWriter(sink, target, decoder, holes, topic::rowIds);
         changes = new TableChanges(topic, decoder, !target.hasRowId(), holes, this::stage, this::spoil);

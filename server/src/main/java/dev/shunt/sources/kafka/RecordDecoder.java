@@ -7,6 +7,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.ColumnMatcher.Match;
 import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.TableFacts;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.nio.charset.StandardCharsets;
@@ -15,12 +16,15 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Reads one topic's records. Debezium's must have the table's key, and so must plain JSON's if a tombstone is to name a row. */
 final class RecordDecoder {
     private static final Document TOMBSTONE = new Document(MissingNode.getInstance(), NullNode.getInstance());
 
     private final boolean debezium;
+    private final boolean followsOrigin;
     private final Target target;
     private final FieldDecoder fields;
     private final AbsentFields absent;
@@ -36,6 +40,7 @@ final class RecordDecoder {
         this.absent = absent;
         this.hasOtherKeys = hasOtherKeys;
         debezium = spec.format() == SourceSpec.Format.DEBEZIUM;
+        followsOrigin = !spec.followsOnlyTopics();
         fields = new FieldDecoder(spec, target);
         lost = new LostValues(spec);
     }
@@ -51,11 +56,12 @@ final class RecordDecoder {
     }
 
     /** The key may be null. A tombstone deletes the row that its key names. */
-    Effect decode(byte[] key, Document value) {
+    Effect decode(ConsumerRecord<byte[], byte[]> record, Document value) {
+        byte[] key = record.key();
         if (value.payload().isNull()) {
             return new Effect.Delete(deletedBy(key, MissingNode.getInstance()));
         }
-        return debezium ? change(key, value) : plain(key, value);
+        return debezium ? change(record, value) : plain(key, value);
     }
 
     /** The row that an unreadable record was for, with only its key filled in. */
@@ -77,12 +83,13 @@ final class RecordDecoder {
         if (value.payload().path("__deleted").asBoolean()) {
             return new Effect.Delete(keyIn(value));
         }
-        Effect.Upsert upsert = upsert(value, absent.inSparseRow(rowIn(value)), false, false);
+        Effect.Upsert upsert = upsert(value, absent.inSparseRow(rowIn(value)), _ -> false, false);
         hasOtherKeys = hasOtherKeys || (key != null && !target.hasRowId() && !names(key, upsert.row(), value.schema()));
         return upsert;
     }
 
-    private Effect change(byte[] key, Document value) {
+    private Effect change(ConsumerRecord<byte[], byte[]> record, Document value) {
+        byte[] key = record.key();
         String operation = value.payload().path("op").asText();
         Document after = value.part("after");
         if (operation.equals("u") && target.hasRowId()) {
@@ -90,10 +97,15 @@ final class RecordDecoder {
         }
         return switch (operation) {
             case "c", "r", "u" -> {
-                long millis = value.payload().path("source").path("ts_ms").asLong();
+                long millis = followsOrigin
+                        ? record.timestamp()
+                        : value.payload().path("source").path("ts_ms").asLong();
                 Match match = absent.inWholeRow(rowIn(after), after.schema(), millis);
+                // Debezium fills in a value that an update has left alone only if the old row has it.
+                boolean isUpdate = operation.equals("u") || RowWriter.changesKey(record);
+                JsonNode before = value.payload().path("before");
                 Effect.Upsert upsert =
-                        upsert(after, match, operation.equals("u") && !hasOldArrays(value), lost.concern(value));
+                        upsert(after, match, field -> isUpdate && !before.hasNonNull(field), lost.concern(value));
                 if (!target.hasRowId() && !names(key, upsert.row(), after.schema())) {
                     throw anotherKey(key);
                 }
@@ -106,11 +118,6 @@ final class RecordDecoder {
         };
     }
 
-    /** With the whole old row, Debezium fills in the values that an update has left alone. */
-    private static boolean hasOldArrays(Document change) {
-        return change.payload().hasNonNull("before");
-    }
-
     private static JsonNode rowIn(Document row) {
         if (!row.payload().isObject()) {
             throw new Unreadable("its row is not a JSON object");
@@ -118,7 +125,8 @@ final class RecordDecoder {
         return row.payload();
     }
 
-    private Effect.Upsert upsert(Document record, Match match, boolean mayLackArrays, boolean mayHaveLostValues) {
+    private Effect.Upsert upsert(
+            Document record, Match match, Predicate<String> mayBeLeftOut, boolean mayHaveLostValues) {
         Object[] row = target.newRow();
         if (debezium) {
             match.lacking().forEach(column -> row[column] = null);
@@ -133,11 +141,14 @@ final class RecordDecoder {
             if (Placeholders.isOne(field.payload())) {
                 unchanged.add(column);
                 continue;
-            } else if (mayLackArrays && field.payload().isNull() && Placeholders.isNullFor(field.schema())) {
+            } else if (field.payload().isNull()
+                    && mayBeLeftOut.test(match.field(column))
+                    && (target.has(column, TableFacts.Trait.NULL_IF_UNCHANGED)
+                            || Placeholders.isNullFor(field.schema()))) {
                 nullOrUnchanged.add(column);
             }
             if (mayHaveLostValues) {
-                lost.requireNone(target.columns().get(column), field);
+                lost.requireNone(target, column, field);
             }
             row[column] = fields.decode(column, field.payload(), field.schema());
         }

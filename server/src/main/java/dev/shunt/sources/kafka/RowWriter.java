@@ -21,8 +21,14 @@ final class RowWriter {
 
     private static final String OLD_KEY = "__debezium.oldkey";
 
-    /** The row that such a deletion has removed, and the update's place in the origin's log. */
-    private record Departed(Object[] row, List<JsonNode> place) {}
+    /**
+     * What such a deletion has removed.
+     *
+     * @param row empty unless it was followed without a gap
+     * @param sent Debezium's old row
+     * @param place that of the update in the origin's log
+     */
+    private record Departed(Optional<Object[]> row, JsonNode sent, List<JsonNode> place) {}
 
     private final Sink sink;
     private final Target target;
@@ -60,7 +66,7 @@ final class RowWriter {
 
     /** In a table without a key, the row gets its record's place for one. */
     Effect decode(ConsumerRecord<byte[], byte[]> record, Document value) {
-        Effect effect = decoder.decode(record.key(), value);
+        Effect effect = decoder.decode(record, value);
         if (target.hasRowId() && effect instanceof Effect.Upsert upsert) {
             upsert.row()[upsert.row().length - 1] = rowIds.get().of(record.partition(), record.offset());
         }
@@ -86,12 +92,16 @@ final class RowWriter {
     }
 
     void write(ConsumerRecord<byte[], byte[]> record, Document value, Effect effect) {
+        if (departed.isPresent() && changesKey(record)) {
+            departed = departed.filter(old -> old.place.equals(placeInLog(value)));
+        }
         switch (effect) {
             case Effect.Upsert upsert when upsert.unchanged().isEmpty() -> write(record, upsert, upsert.row());
-            case Effect.Upsert upsert -> write(record, upsert, rowBefore(record, value, upsert));
+            case Effect.Upsert upsert -> write(record, upsert, rowBefore(record, upsert));
             case Effect.Delete delete -> {
                 if (value.payload().isObject() && leavesKey(record)) {
-                    departed = rowIfFollowed(record, delete.key()).map(row -> new Departed(row, placeInLog(value)));
+                    departed = Optional.of(new Departed(
+                            rowIfFollowed(record, delete.key()), value.payload().path("before"), placeInLog(value)));
                 }
                 sink.add(target.delete(delete.key()));
             }
@@ -102,12 +112,10 @@ final class RowWriter {
     /** {@code old} supplies what the record leaves out. */
     void write(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Object[] old) {
         for (int column : upsert.nullOrUnchanged()) {
-            if (sink.latestRow(target, upsert.row())
-                    .filter(row -> row[column] != null)
-                    .isPresent()) {
+            if (mayHaveKept(record, upsert, column)) {
                 throw gap(
                         record,
-                        "Debezium sends null for an array such as %s whether it is NULL or unchanged"
+                        "Debezium sends null for a value such as %s whether it is NULL or unchanged"
                                 .formatted(target.columnNames().get(column)));
             }
         }
@@ -138,13 +146,29 @@ final class RowWriter {
                 .formatted(placeOf(record), why));
     }
 
-    private Object[] rowBefore(ConsumerRecord<byte[], byte[]> record, Document value, Effect.Upsert upsert) {
+    /** Whether the row may have had a value there that Debezium did not know. */
+    private boolean mayHaveKept(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, int column) {
+        if (!changesKey(record)) {
+            return sink.latestRow(target, upsert.row())
+                    .filter(row -> row[column] != null)
+                    .isPresent();
+        }
+        return departed.filter(
+                        old -> old.row.filter(row -> row[column] == null).isPresent() || hasValue(old.sent, column))
+                .isEmpty();
+    }
+
+    private boolean hasValue(JsonNode row, int column) {
+        String field = target.matcher().find(AbsentFields.fieldsOf(row)).field(column);
+        return field != null && row.hasNonNull(field);
+    }
+
+    private Object[] rowBefore(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert) {
         if (!changesKey(record)) {
             return followedRow(record, upsert);
         }
-        return departed.filter(old -> old.place.equals(placeInLog(value)))
-                .orElseThrow(() -> gap(record, "it gives a row another key, and that row is not at hand"))
-                .row;
+        return departed.flatMap(Departed::row)
+                .orElseThrow(() -> gap(record, "it gives a row another key, and that row is not at hand"));
     }
 
     private Object[] followedRow(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert) {

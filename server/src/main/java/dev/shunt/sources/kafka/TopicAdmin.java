@@ -136,6 +136,22 @@ final class TopicAdmin implements AutoCloseable {
         return offsetsOf(partitions, OffsetSpec.latest());
     }
 
+    /** The time of its newest record. Empty if it has none or does not exist, or if the brokers do not tell. */
+    Optional<Long> latestMillisOf(String topic) {
+        try {
+            return describeExisting(Set.of(topic)).values().stream()
+                    .map(found -> found.partitions().stream()
+                            .map(each -> new TopicPartition(topic, each.partition()))
+                            .toList())
+                    .flatMap(partitions -> list(partitions, OffsetSpec.maxTimestamp()).values().stream())
+                    .map(ListOffsetsResultInfo::timestamp)
+                    .filter(millis -> millis > 0)
+                    .max(Long::compare);
+        } catch (AuthorizationException | UnsupportedVersionException _) {
+            return Optional.empty();
+        }
+    }
+
     long beginningOf(TopicPartition partition) {
         return offsetsOf(List.of(partition), OffsetSpec.earliest()).get(partition);
     }

@@ -42,7 +42,7 @@ final class TopicFill implements AutoCloseable {
         boolean isCompacted =
                 !topic.next().isEmpty() && admin.cleanupOf(topic.name()).compacts();
         consumer = Consumers.open(spec, sink.name() + "-fill");
-        values = new NewValues(spec, target, position, isCompacted, sink.scratchMap());
+        values = new NewValues(spec, target, position, isCompacted, sink::scratchMap);
     }
 
     String describe() {

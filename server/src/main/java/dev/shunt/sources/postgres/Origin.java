@@ -19,7 +19,6 @@ import java.util.stream.Collectors;
  * @param name as the declaration has it
  * @param match which of its columns each of the target's comes from
  * @param columns those columns. Here and in the position they go by their names on the server
- * @param textKeys the columns of the key that are TEXT or VARCHAR there
  * @param money the columns of that type there, each with the decimals that the server's locale gives it
  * @param select gives those columns of the rows that the publication covers
  * @param coverage as it was before any snapshot of this run
@@ -30,7 +29,7 @@ record Origin(
         String name,
         Match match,
         List<String> columns,
-        Set<String> textKeys,
+
         Map<String, Integer> money,
         String select,
         Coverage coverage) {
@@ -66,11 +65,6 @@ record Origin(
             SELECT attname FROM pg_class c JOIN pg_index i ON indrelid = c.oid
             JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1])
             WHERE c.oid = ?::oid AND\s""" + IS_IDENTITY + " ORDER BY array_position(indkey::int2[], attnum)";
-
-    /** CHAR is left out, as its padding tells no two values apart. */
-    private static final String TEXT_COLUMNS = """
-            SELECT attname FROM pg_attribute JOIN pg_type t ON t.oid = atttypid
-            WHERE attrelid = ?::oid AND typcategory = 'S' AND typoutput <> 'bpcharout'::regproc""";
 
     /** Those that have no log, or whose changes name a row by another key than the table's. */
     private static final String UNFIT_PARTITIONS = """
@@ -124,16 +118,13 @@ record Origin(
         String select = "SELECT %s FROM %s WHERE (%s)"
                 .formatted(columns.stream().map(Server::quote).collect(Collectors.joining(", ")), table[1], table[2]);
         long oid = Long.parseLong(table[0]);
+        target.learn(CatalogFacts.read(server, oid));
         return new Origin(
                 target,
                 oid,
                 name,
                 match,
                 columns,
-                server.query(TEXT_COLUMNS, table[0]).stream()
-                        .map(column -> column[0])
-                        .filter(key::contains)
-                        .collect(Collectors.toSet()),
                 server.query(MONEY_COLUMNS, table[0]).stream()
                         .collect(Collectors.toMap(column -> column[0], column -> Integer.valueOf(column[1]))),
                 select,

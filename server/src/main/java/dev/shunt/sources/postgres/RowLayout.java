@@ -23,9 +23,6 @@ final class RowLayout {
     /** For each of the target's columns, its place in a tuple. */
     private final int[] places;
 
-    /** The target's columns that are among {@link Origin#textKeys}. */
-    private final BitSet textKeys = new BitSet();
-
     /** For each of the target's numbers that is money on the server, its decimals there. Otherwise {@link #ABSENT}. */
     private final int[] moneyScales;
 
@@ -39,7 +36,7 @@ final class RowLayout {
             String field = origin.match().field(column);
             if (field != null) {
                 places[column] = sent.indexOf(field);
-                textKeys.set(column, origin.textKeys().contains(field));
+
                 moneyScales[column] = target.columns().get(column).type().kind().number()
                         ? origin.money().getOrDefault(field, ABSENT)
                         : ABSENT;
@@ -150,7 +147,7 @@ final class RowLayout {
         if (text != null && moneyScales[column] != ABSENT) {
             return target.parse(column, amount(text, moneyScales[column]));
         }
-        return textKeys.get(column) ? target.parseTextKey(column, text) : target.parse(column, text);
+        return target.parse(column, text);
     }
 
     /** In every locale money is printed with all its decimals, and with a minus or brackets if it is negative. */

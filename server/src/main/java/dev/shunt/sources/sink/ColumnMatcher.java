@@ -114,6 +114,11 @@ public final class ColumnMatcher {
         return last.get();
     }
 
+    /** Whether the column would come from this field, if the origin had no other. */
+    boolean feeds(String field, int column) {
+        return match(List.of(field)).field(column) != null;
+    }
+
     /** For all the fields that the origin has. {@code origin} names it in a message, such as "topic orders". */
     public Match require(List<String> fields, String origin) {
         Match match = find(fields);

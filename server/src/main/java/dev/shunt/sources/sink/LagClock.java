@@ -19,6 +19,7 @@ final class LagClock {
     }
 
     void mark(long atMillis, BooleanSupplier isReached) {
+        var _ = currentAtMillis();
         if (marks.size() == MOST_MARKS) {
             marks.removeLast();
         }
@@ -27,7 +28,7 @@ final class LagClock {
 
     long currentAtMillis() {
         while (!marks.isEmpty() && marks.getFirst().isReached.getAsBoolean()) {
-            currentAtMillis = marks.removeFirst().atMillis;
+            currentAtMillis = Math.max(currentAtMillis, marks.removeFirst().atMillis);
         }
         return currentAtMillis;
     }

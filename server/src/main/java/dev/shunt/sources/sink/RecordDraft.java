@@ -21,6 +21,7 @@ final class RecordDraft {
     Optional<Map<String, String>> connectorSettings;
     Optional<Long> connectorFailedAtMillis;
     Optional<Inheritance> inheritance;
+    Optional<Integer> connectorLevel;
 
     RecordDraft(SourceRecord record) {
         revision = record.revision();
@@ -38,6 +39,7 @@ final class RecordDraft {
         connectorSettings = record.connectorSettings();
         connectorFailedAtMillis = record.connectorFailedAtMillis();
         inheritance = record.inheritance();
+        connectorLevel = record.connectorLevel();
     }
 
     SourceRecord finish() {
@@ -56,6 +58,7 @@ final class RecordDraft {
                 inexactColumns,
                 connectorSettings,
                 connectorFailedAtMillis,
-                inheritance);
+                inheritance,
+                connectorLevel);
     }
 }

@@ -47,6 +47,9 @@ public final class Sink implements AutoCloseable {
     private final Set<Target> takenOver = new HashSet<>();
     private final Optional<Rejects> rejects;
     private final LagClock clock;
+    /** As {@link #clock}, but for the database behind a connector. */
+    private final LagClock originClock;
+
     private Register.Entry entry;
     private PendingChanges batch;
     /** The tables as of the last commit, or null until they are needed. */
@@ -82,6 +85,7 @@ public final class Sink implements AutoCloseable {
         this.observer = observer;
         begin();
         clock = new LagClock(record().currentAtMillis());
+        originClock = new LagClock(record().currentAtMillis());
         try (Snapshot snapshot = database.latestSnapshot(CommitPoint.START, false)) {
             catalog = snapshot.catalog();
         }
@@ -439,17 +443,23 @@ public final class Sink implements AutoCloseable {
 
     /** Says where the origin ended at this time. {@code isCommitted} tells when all up to there has been committed. */
     public void noteEnd(long atMillis, BooleanSupplier isCommitted) {
-        clock.mark(atMillis, isCommitted);
+        noteEnd(atMillis, atMillis, isCommitted);
     }
 
-    /** See {@link SourceRecord#currentAtMillis}. */
+    /** The same, for topics that were then known to have their database's commits only up to {@code provedAtMillis}. */
+    public void noteEnd(long atMillis, long provedAtMillis, BooleanSupplier isCommitted) {
+        clock.mark(atMillis, isCommitted);
+        originClock.mark(provedAtMillis, isCommitted);
+    }
+
+    /** All that the reader could have read at this time is committed. Behind a connector, the database may have had more. */
     public long currentAtMillis() {
         return clock.currentAtMillis();
     }
 
     /** Whether a commit is worth making only to note the time. */
     public boolean isTimeDue() {
-        return currentAtMillis() - record().currentAtMillis() > NOTE_TIME_EVERY.toMillis();
+        return originClock.currentAtMillis() - record().currentAtMillis() > NOTE_TIME_EVERY.toMillis();
     }
 
     /** Commits the transactions that have ended, which must be all those before {@code position}, and drops the rest. */
@@ -548,7 +558,7 @@ public final class Sink implements AutoCloseable {
         if (state != State.STREAMING || shown == State.STREAMING || isStreamReadable()) {
             shown = state;
         }
-        observer.accept(new ReaderActivity(shown, detail, lag, currentAtMillis(), tables()));
+        observer.accept(new ReaderActivity(shown, detail, lag, originClock.currentAtMillis(), tables()));
     }
 
     private boolean isStreamReadable() {
@@ -581,7 +591,7 @@ public final class Sink implements AutoCloseable {
     }
 
     private void write(SourceRecord record, PendingChanges changes) {
-        Register.Entry next = entry.next(Optional.of(record.currentAt(currentAtMillis())));
+        Register.Entry next = entry.next(Optional.of(record.currentAt(originClock.currentAtMillis())));
         if (Thread.currentThread().isInterrupted()) {
             throw Halt.superseded();
         }

@@ -5,6 +5,7 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.value.Since;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -31,6 +32,7 @@ import java.util.stream.Collectors;
  * @param connectorSettings present if the connector passed when it was last asked: those of its settings that a reader needs, none of them secret
  * @param connectorFailedAtMillis when this connector was last seen to lack a setting. It outlasts a reset
  * @param inheritance present until all tables that an earlier release wrote have been read again
+ * @param connectorLevel the feature level whose demands the connector has last met
  */
 public record SourceRecord(
         long revision,
@@ -47,7 +49,8 @@ public record SourceRecord(
         Optional<Map<Integer, InexactColumns>> inexactColumns,
         Optional<Map<String, String>> connectorSettings,
         Optional<Long> connectorFailedAtMillis,
-        Optional<Inheritance> inheritance) {
+        Optional<Inheritance> inheritance,
+        @Since(5) Optional<Integer> connectorLevel) {
     /** The field in which each kind of position keeps its tables, by {@link Target#id}. */
     private static final String TABLES = "tables";
 
@@ -74,6 +77,7 @@ public record SourceRecord(
                 Optional.empty(),
                 Optional.empty(),
                 Optional.of(Map.of()),
+                Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty());
@@ -159,6 +163,12 @@ public record SourceRecord(
     public SourceRecord withConnectorSettings(Optional<Map<String, String>> checked) {
         var draft = new RecordDraft(this);
         draft.connectorSettings = checked;
+        return draft.finish();
+    }
+
+    public SourceRecord withPassedConnector(Optional<Map<String, String>> checked, int level) {
+        var draft = new RecordDraft(withConnectorSettings(checked));
+        draft.connectorLevel = checked.map(_ -> level);
         return draft.finish();
     }
 

@@ -15,6 +15,8 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.EnumMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -36,6 +38,10 @@ public final class Target {
     private final Map<String, Integer> rounded = new TreeMap<>();
     /** See {@link InexactColumns#assumedScales}. */
     private final Map<String, Integer> assumedScales = new TreeMap<>();
+
+    private TableFacts facts = TableFacts.NONE;
+    /** The columns that have each of the traits in {@link #facts}. */
+    private final Map<TableFacts.Trait, BitSet> traits = new EnumMap<>(TableFacts.Trait.class);
 
     public Target(Catalog.Writable table) {
         this(table, table, new ColumnMatcher(table.definition().name(), namesOf(table)), InexactColumns.NONE);
@@ -97,6 +103,28 @@ public final class Target {
         return matcher;
     }
 
+    /** For all rows that are read from now on. */
+    public void learn(TableFacts ofTheOrigin) {
+        facts = ofTheOrigin;
+        traits.clear();
+    }
+
+    public TableFacts facts() {
+        return facts;
+    }
+
+    /** Whether the origin's column for this one is known to have it. */
+    public boolean has(int column, TableFacts.Trait trait) {
+        if (!traits.containsKey(trait)) {
+            var having = new BitSet();
+            IntStream.range(0, defaults.length)
+                    .filter(each -> facts.has(matcher, each, trait))
+                    .forEach(having::set);
+            traits.put(trait, having);
+        }
+        return traits.get(trait).get(column);
+    }
+
     /** By the slot that each began in, what the declaration calls the columns at the origin. Local ones are left out. */
     Map<Integer, String> originNames() {
         return originNames(table, matcher);
@@ -114,7 +142,7 @@ public final class Target {
                 .toList();
     }
 
-    List<String> hiddenNames() {
+    public List<String> hiddenNames() {
         return namesAt(hiddenColumns());
     }
 
@@ -186,7 +214,7 @@ public final class Target {
         if (value == null) {
             return null;
         } else if (keyColumns().contains(column)) {
-            if (Exactness.isLossy(text, value, type)) {
+            if (Exactness.isLossy(text, value, type) || isOtherSpelling(column, text, value, type)) {
                 throw inexactKey(definition, text, value);
             }
         } else if (!rounded.containsKey(definition.name()) && Exactness.isRounded(text, value, type)) {
@@ -195,14 +223,12 @@ public final class Target {
         return value;
     }
 
-    /** For a column of the key that is text at the origin, where each way to write a value is another key. */
-    public Object parseTextKey(int column, String text) {
-        Object value = parse(column, text);
-        if (value != null
-                && !Exactness.isUsualSpelling(text, value, columns().get(column).type())) {
-            throw inexactKey(columns().get(column), text, value);
-        }
-        return value;
+    /** In a key that is text at the origin, each way to write a value is another key. So only one of them may stand for it here. */
+    private boolean isOtherSpelling(int column, String text, Object value, Type type) {
+        boolean isPadded = has(column, TableFacts.Trait.PADDED_TEXT);
+        return (isPadded || has(column, TableFacts.Trait.TEXT))
+                && !Exactness.isUsualSpelling(text, value, type)
+                && !(isPadded && Exactness.isUsualSpelling(text.stripTrailing(), value, type));
     }
 
     /** For a decimal that comes without its scale. If the column's has changed, nothing says whether or when the origin's has. */

@@ -1,5 +1,6 @@
 package dev.shunt.sources.connector;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
@@ -13,6 +14,7 @@ import java.nio.file.Path;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -40,6 +42,7 @@ class ConnectorCheckTest {
     @TempDir
     private Path folder;
 
+    private int level = 5;
     private String table = "CREATE TABLE orders (id NUMERIC PRIMARY KEY, total NUMERIC NOT NULL);";
     private final Map<String, String> kafka = new HashMap<>(Map.of("brokers", "", "format", "debezium"));
 
@@ -123,6 +126,32 @@ class ConnectorCheckTest {
     }
 
     @Test
+    void theLastReleasesHeartbeatPassesUntilAllNodesAreUpgraded() throws IOException {
+        String query = HeartbeatQuery.ofLevelFour("dbz_publication");
+        assertThat(UUID.nameUUIDFromBytes(query.getBytes(UTF_8))).hasToString("8f75a2b0-f5b7-339b-9504-6dd7b8c8931e");
+        String earlier = FAITHFUL + "heartbeat.action.query=" + query;
+        assertThat(((ConnectorCheck.Failed) check("c.properties", earlier)).upgradeStep())
+                .get()
+                .asString()
+                .contains("docs/debezium-heartbeat.sql");
+        assertThat(((ConnectorCheck.Failed) check("c.properties", earlier + "\ntransforms=x")).upgradeStep())
+                .isEmpty();
+        level = 4;
+        assertThat(check("c.properties", earlier)).isInstanceOf(ConnectorCheck.Passed.class);
+    }
+
+    @Test
+    void mysqlsConnectorMustLeaveEarlyYearsAloneIfADateIsFollowed() throws IOException {
+        String mysql = FAITHFUL
+                + "connector.class=MySqlConnector\nbigint.unsigned.handling.mode=precise\nsnapshot.locking.mode=\n";
+        assertThat(check("c.properties", mysql)).isInstanceOf(ConnectorCheck.Passed.class);
+        table = table.replace("total NUMERIC", "due DATE");
+        assertThat(check("c.properties", mysql).toString()).contains("set enable.time.adjuster=false");
+        assertThat(check("c.properties", mysql + "enable.time.adjuster=false"))
+                .isInstanceOf(ConnectorCheck.Passed.class);
+    }
+
+    @Test
     void aFileThatCannotBeParsedIsNotQuoted() throws IOException {
         assertThat(check("c.json", "{\"database.password\": sesame}"))
                 .isInstanceOfSatisfying(
@@ -139,6 +168,7 @@ class ConnectorCheckTest {
                         SourceSpec.class),
                 new GraphReader()
                         .read(List.of(new SourceFile("orders.sql", table)))
-                        .tables());
+                        .tables(),
+                level);
     }
 }

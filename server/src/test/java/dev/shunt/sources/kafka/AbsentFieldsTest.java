@@ -7,7 +7,11 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.shunt.admin.Json;
 import dev.shunt.session.FakeDatabase;
+import dev.shunt.sources.sink.TableFacts;
 import dev.shunt.sources.sink.Target;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class AbsentFieldsTest {
@@ -50,11 +54,18 @@ class AbsentFieldsTest {
     }
 
     @Test
-    void withoutSchemasAnyNewColumnMayHaveHadOne() {
-        var strict = new AbsentFields(target, "orders", true, true);
-        strict.inWholeRow(json("{'id': 1}"), MissingNode.getInstance(), 1);
-        strict.inWholeRow(json("{'id': 2, 'v': 2}"), MissingNode.getInstance(), 2);
+    void aSourceThatFollowsTheOriginGoesByItsCatalogAlone() {
+        var strict = new AbsentFields(target, "orders", true, Optional.of(List.of("v")));
+        strict.inWholeRow(json("{'id': 1}"), MissingNode.getInstance(), 2);
+        strict.inWholeRow(json("{'id': 2, 'v': 2}"), MissingNode.getInstance(), 4);
         assertThatThrownBy(strict::requireSettled).hasMessageContaining("added it with a default");
+        strict.inWholeRow(json("{'id': 3, 'v': 3}"), json(OPTIONAL), 3);
+        assertThat(strict.isSettled()).isFalse();
+
+        target.learn(new TableFacts(List.of(), Map.of(), Map.of("v", 1L)));
+        assertThat(strict.isSettled()).isFalse();
+        target.learn(new TableFacts(List.of(), Map.of(), Map.of("v", 2L)));
+        assertThat(strict.isSettled()).isTrue();
     }
 
     @Test

@@ -21,6 +21,7 @@ import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import java.util.List;
 import java.util.Optional;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -267,7 +268,8 @@ class RecordDecoderTest {
 
     private static Effect decode(RecordDecoder decoder, String key, String value) {
         return decoder.decode(
-                key == null ? null : key.getBytes(UTF_8), decoder.parse(value == null ? null : value.getBytes(UTF_8)));
+                new ConsumerRecord<>("t", 0, 0, key == null ? null : key.getBytes(UTF_8), null),
+                decoder.parse(value == null ? null : value.getBytes(UTF_8)));
     }
 
     /** For a table {@code (id INT PRIMARY KEY, v type)}. A null setting is not set. */

@@ -1,0 +1,165 @@
+package dev.shunt.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.testing.LocalCluster;
+import java.nio.file.Path;
+import java.sql.SQLException;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What only the origin's catalog tells of a real connector's records. Each table has a source of its own name. */
+class DebeziumCatalogIT {
+    private static final String CONNECTOR = "catalog";
+    private static final String KEY = "7d3a91ce-52af-4e0b-9a6c-1f84e2d5ac37";
+    private static final String HERE = """
+            CREATE TABLE coded (id INT PRIMARY KEY, code TEXT);
+            CREATE TABLE spelt (id UUID PRIMARY KEY);
+            CREATE TABLE hosts (id INT PRIMARY KEY, addresses TEXT[]);
+            CREATE TABLE moved (id INT PRIMARY KEY, readings FLOAT8[]);
+            CREATE TABLE rates (id INT PRIMARY KEY, history NUMERIC[]);
+            CREATE TABLE renamed (id INT PRIMARY KEY, n INT);
+            CREATE TABLE excluded (id INT PRIMARY KEY /* excluded */);
+            CREATE TABLE unlisted (id INT PRIMARY KEY /* unlisted */);
+            CREATE TABLE parted (id INT PRIMARY KEY /* parted */);
+            CREATE TABLE aliased (id INT PRIMARY KEY /* aliased */);
+            CREATE TABLE quiet (id INT PRIMARY KEY /* quiet */);
+            """;
+    private static final String THERE = """
+            CREATE TABLE coded (id INT PRIMARY KEY, code TEXT NOT NULL UNIQUE);
+            ALTER TABLE coded REPLICA IDENTITY USING INDEX coded_code_key; INSERT INTO coded VALUES (1, 'a');
+            CREATE TABLE spelt (id TEXT PRIMARY KEY); INSERT INTO spelt VALUES ('KEY1'), (upper('KEY1'));
+            CREATE TABLE hosts (id INT PRIMARY KEY, n INT, addresses INET[]);
+            INSERT INTO hosts SELECT 1, 0, array_agg('1.0.0.0'::inet + (random() * 1e9)::int) FROM generate_series(1, 2000);
+            CREATE TABLE moved (id INT PRIMARY KEY, readings FLOAT8[]);
+            INSERT INTO moved SELECT 1, array_agg(random()) FROM generate_series(1, 1000); INSERT INTO moved VALUES (2, NULL);
+            CREATE TABLE rates (id INT PRIMARY KEY, history NUMERIC[]); INSERT INTO rates VALUES (1, '{1.5,NaN}');
+            CREATE TABLE renamed (id INT PRIMARY KEY, n INT); INSERT INTO renamed VALUES (1, 0);
+            CREATE TABLE excluded (id INT PRIMARY KEY, w INT); INSERT INTO excluded VALUES (1, 1);
+            CREATE TABLE unlisted (id INT PRIMARY KEY); INSERT INTO unlisted VALUES (1);
+            CREATE TABLE parted (id INT PRIMARY KEY) PARTITION BY RANGE (id);
+            CREATE TABLE part PARTITION OF parted DEFAULT; INSERT INTO parted VALUES (1);
+            CREATE TABLE aliased (id INT PRIMARY KEY); INSERT INTO aliased VALUES (1);
+            CREATE TABLE quiet (id INT PRIMARY KEY); INSERT INTO quiet VALUES (1)""".replace("KEY1", KEY);
+
+    @TempDir
+    private static Path folder;
+
+    private static KafkaBroker broker;
+    private static KafkaConnect connect;
+    private static SourceRig rig;
+    private static Upstream origin;
+    private static String graph = HERE;
+
+    @BeforeAll
+    static void start() throws Exception {
+        broker = new KafkaBroker(folder.resolve("kafka"));
+        connect = new KafkaConnect(broker, folder.resolve("connect"));
+        rig = new SourceRig(LocalCluster.start(folder, 1));
+        rig.cluster.apply(HERE);
+        origin = new Upstream();
+        origin.execute(THERE);
+        leaveOut("public.excluded.w,public.unlisted.w");
+        connect.awaitStreaming(CONNECTOR, origin);
+    }
+
+    @AfterAll
+    static void stop() throws SQLException {
+        rig.close();
+        connect.close();
+        origin.close();
+        broker.close();
+    }
+
+    @Test
+    void aReplicaIdentityThatLacksTheKeyStopsTheSource() {
+        follow("coded");
+        rig.await("coded", State.STOPPED, "the origin's log names a row by (code)");
+        assertThat(rig.query("TABLE coded")).isEmpty();
+    }
+
+    @Test
+    void twoTextsDoNotBecomeOneKey() {
+        follow("spelt");
+        rig.await("spelt", State.STOPPED, "may be another row's");
+    }
+
+    @Test
+    void aNullThatMayStandForAnArrayIsNotTakenForOne() {
+        follow("hosts", "moved", "rates");
+        origin.execute("UPDATE moved SET id = 3 WHERE id = 2");
+        rig.awaitRows("SELECT id FROM moved UNION ALL SELECT id FROM hosts ORDER BY 1", "1", "1", "3");
+        origin.execute("UPDATE hosts SET n = 1; UPDATE moved SET id = 9 WHERE id = 1");
+        rig.await("hosts", State.STOPPED, "whether it is NULL or unchanged");
+        rig.await("moved", State.STOPPED, "whether it is NULL or unchanged");
+        rig.await("rates", State.STOPPED, "holds NaN");
+    }
+
+    @Test
+    void aTableThatHadAnotherNameBetweenTwoHeartbeatsStopsTheSource() {
+        follow("renamed");
+        origin.execute(
+                "ALTER TABLE renamed OWNER TO pg_monitor; GRANT SELECT ON renamed TO PUBLIC; UPDATE renamed SET n = 1");
+        rig.awaitRows("TABLE renamed", "1 1");
+        origin.execute("ALTER TABLE renamed RENAME TO work; UPDATE work SET n = 2; ALTER TABLE work RENAME TO renamed");
+        rig.await("renamed", State.STOPPED, "it had another name or schema for a while");
+    }
+
+    @Test
+    void aColumnIsNotNullInOlderRowsJustBecauseTheirRecordsLackIt() {
+        String[] tables = {"excluded", "unlisted", "parted", "aliased"};
+        follow(tables);
+        origin.execute("""
+                ALTER TABLE unlisted ADD w INT; INSERT INTO unlisted VALUES (2, 2);
+                ALTER TABLE parted ADD w INT DEFAULT 5; ALTER TABLE parted ALTER w DROP DEFAULT;
+                ALTER TABLE aliased ADD x INT; UPDATE aliased SET x = 1; ALTER TABLE aliased RENAME x TO w""");
+        rig.awaitRows("SELECT count(*) FROM unlisted", "2");
+        connect.stop(CONNECTOR);
+        leaveOut("public.other.w");
+        connect.resume(CONNECTOR);
+        for (String table : tables) {
+            origin.execute("INSERT INTO " + table + " VALUES (3, 3)");
+        }
+        for (String table : tables) {
+            rig.awaitRows("SELECT max(id) FROM " + table, "3");
+        }
+        addColumnTo(tables);
+        for (String table : tables) {
+            rig.await(table, State.STOPPED, table.equals("parted") ? "added with values" : "lack column w");
+        }
+    }
+
+    @Test
+    void itIsIfTheOriginHasAddedItSoThoughNoRecordHasItYet() {
+        follow("quiet");
+        origin.execute("INSERT INTO quiet VALUES (2); ALTER TABLE quiet ADD w INT");
+        rig.awaitRows("SELECT count(*) FROM quiet", "2");
+        addColumnTo("quiet");
+        origin.execute("DELETE FROM quiet WHERE id = 2");
+        rig.awaitSame(origin, "TABLE quiet");
+    }
+
+    private static void leaveOut(String columns) {
+        connect.connect(CONNECTOR, origin, Map.of("decimal.handling.mode", "string", "column.exclude.list", columns));
+    }
+
+    private static void addColumnTo(String... tables) {
+        for (String table : tables) {
+            graph = graph.replace("/* " + table + " */", ", w INT");
+        }
+        var _ = rig.cluster.shunt("apply", rig.cluster.graph(graph).toString(), "--yes");
+    }
+
+    private static void follow(String... tables) {
+        rig.declare(Stream.of(tables)
+                .collect(
+                        Collectors.toMap(table -> table, table -> connect.source(CONNECTOR, Optional.empty(), table))));
+    }
+}

@@ -1,0 +1,61 @@
+package dev.shunt.sources.postgres;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import dev.shunt.admin.Json;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.TableFacts;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/** The {@link TableFacts} in PostgreSQL's catalog. A direct source asks for them, and Debezium's heartbeat runs the same query. */
+final class CatalogFacts {
+    /** Of a table {@code e}: itself and all its partitions. Unlike pg_partition_tree, it waits for no lock. */
+    private static final String TREE = """
+            ANY (CASE WHEN e.relkind <> 'p' THEN ARRAY[e.oid] ELSE ARRAY(WITH RECURSIVE tree (part) AS (SELECT e.oid
+                UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = part) TABLE tree) END)""";
+
+    /**
+     * Of a table {@code e}, as JSON. The arrays that it lists are those for which Debezium has a placeholder. Only partitions tell that a
+     * column was added with a default. A table's row type is written anew when the table is renamed, moved or given another owner.
+     */
+    static final String QUERY = """
+            jsonb_build_object(
+                'identities', (SELECT jsonb_agg(DISTINCT ARRAY(SELECT attname FROM pg_attribute
+                        WHERE attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY 1))
+                    FROM pg_class c JOIN pg_index ON indrelid = c.oid WHERE c.oid = %1$s AND relreplident <> 'f' AND %2$s),
+                'traits', (SELECT jsonb_object_agg(attname, CASE WHEN t.typoutput = 'bpcharout'::regproc THEN 'PADDED_TEXT'
+                        WHEN t.typcategory = 'S' THEN 'TEXT' ELSE 'NULL_IF_UNCHANGED' END)
+                    FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = e.oid AND t.typcategory IN ('S', 'A', 'V')
+                        AND t.typname NOT IN ('_text', '_varchar', '_bpchar', '_json', '_jsonb', '_bytea', '_int4', '_int8', '_uuid')),
+                'defaulted', ARRAY(SELECT DISTINCT attname FROM pg_attribute WHERE attrelid = %1$s AND atthasmissing ORDER BY 1),
+                'rowType', (SELECT t.xmin FROM pg_type t WHERE t.oid = e.reltype), 'owner', e.relowner)""".formatted(TREE, Origin.IS_IDENTITY);
+
+    private CatalogFacts() {}
+
+    static TableFacts read(Server server, long table) throws SQLException {
+        List<String[]> found =
+                server.query("SELECT " + QUERY + " FROM pg_class e WHERE e.oid = ?::oid", Long.toString(table));
+        if (found.isEmpty()) {
+            throw Halt.restarting("a table was dropped on the server");
+        }
+        JsonNode json = Json.read(found.getFirst()[0], JsonNode.class);
+        return new TableFacts(identitiesIn(json), traitsIn(json), Map.of());
+    }
+
+    static List<List<String>> identitiesIn(JsonNode json) {
+        return json.path("identities")
+                .valueStream()
+                .map(columns -> columns.valueStream().map(JsonNode::asText).toList())
+                .toList();
+    }
+
+    static Map<String, Set<TableFacts.Trait>> traitsIn(JsonNode json) {
+        var traits = new TreeMap<String, Set<TableFacts.Trait>>();
+        json.path("traits")
+                .forEachEntry((column, trait) -> traits.put(column, Set.of(TableFacts.Trait.valueOf(trait.asText()))));
+        return traits;
+    }
+}
