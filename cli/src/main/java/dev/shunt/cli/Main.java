@@ -34,9 +34,11 @@ import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Unreachable;
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -90,6 +92,10 @@ public final class Main {
                     ResetSinkCommand.class),
             new Topic("More", DemoCommand.class, BenchCommand.class, CompletionCommand.class));
 
+    /** Their output is their result. The exit code of any other says whether its change was made, and must stay true. */
+    private static final Set<String> ONLY_PRINT =
+            Set.of("plan", "diff", "import", "status", "history", "lineage", "export", "completion");
+
     /** The build puts the version into the jar's manifest. */
     static final class Version implements CommandLine.IVersionProvider {
         @Override
@@ -101,13 +107,22 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
+        // Some locales have other digits, which would get into the names of files, and into SQL that Shunt writes.
+        Locale.setDefault(Locale.ROOT);
         List<String> words = List.of(arguments);
         boolean applies = !words.isEmpty() && words.getFirst().equals("apply");
         boolean json = words.contains("--json");
         AdminClient.warmUp(json || !applies);
         Optional<ApplyCommand> plain =
                 applies ? PlainArguments.parse(ApplyCommand.class, words.subList(1, words.size())) : Optional.empty();
-        System.exit(plain.isPresent() ? run(plain.get(), json) : run(arguments));
+        int exit = plain.isPresent() ? run(plain.get(), json) : run(arguments, json);
+        if (System.out.checkError()) {
+            System.err.println("The output is incomplete: its disk is full, or its reader has gone.");
+            exit = exit == Exit.DONE && !words.isEmpty() && ONLY_PRINT.contains(words.getFirst())
+                    ? Exit.BAD_INPUT
+                    : exit;
+        }
+        System.exit(exit);
     }
 
     private static int run(ApplyCommand command, boolean json) {
@@ -118,11 +133,16 @@ public final class Main {
         }
     }
 
-    private static int run(String[] arguments) {
+    private static int run(String[] arguments, boolean json) {
         return commandLine(arguments)
                 .registerConverter(ClusterUrl.class, ClusterUrl::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
-                .setParameterExceptionHandler((mistake, _) -> Help.ofMistake(mistake))
+                .setParameterExceptionHandler((mistake, _) -> {
+                    if (json) {
+                        printProblem("bad_input", mistake.getMessage());
+                    }
+                    return Help.ofMistake(mistake);
+                })
                 .setExecutionExceptionHandler((failure, _, parsed) -> report(
                         failure, parsed.hasSubcommand() && parsed.subcommand().hasMatchedOption("--json")))
                 .execute(arguments.length == 0 ? new String[] {"--help"} : arguments);
@@ -155,9 +175,12 @@ public final class Main {
         boolean unreachable = failure instanceof Unreachable;
         System.err.println(message);
         if (json) {
-            System.out.println(Json.write(
-                    Map.of("problem", Map.of("kind", unreachable ? "unreachable" : "bad_input", "message", message))));
+            printProblem(unreachable ? "unreachable" : "bad_input", message);
         }
         return unreachable ? Exit.UNREACHABLE : Exit.BAD_INPUT;
+    }
+
+    private static void printProblem(String kind, String message) {
+        System.out.println(Json.write(Map.of("problem", Map.of("kind", kind, "message", message))));
     }
 }

@@ -20,6 +20,7 @@ import org.slf4j.LoggerFactory;
 final class FolderIdentity {
     private static final Logger LOG = LoggerFactory.getLogger(FolderIdentity.class);
     private static final Pattern OWNER = Pattern.compile("format (\\d{1,9}), [ -~]+");
+    private static final Pattern DIGIT = Pattern.compile("\\p{Nd}");
     private static final String SEPARATOR = "\t";
 
     private final NodeFolder folder;
@@ -97,9 +98,15 @@ final class FolderIdentity {
                 : Optional.empty();
         if (refusal.isPresent()) {
             throw new IOException(refusal.get());
-        } else if (!found.equals(owner)) {
+        } else if (!withAsciiDigits(found).equals(withAsciiDigits(owner))) {
             throw new IOException("%s holds %s, and not %s".formatted(folder.path(), found, owner));
         }
+    }
+
+    /** b213ac10 wrote the numbers in the digits of its locale. */
+    private static String withAsciiDigits(String owner) {
+        return DIGIT.matcher(owner)
+                .replaceAll(digit -> Integer.valueOf(digit.group()).toString());
     }
 
     private Optional<String> readPlain() throws IOException {

@@ -197,4 +197,14 @@ class NodeFolderTest {
                 false,
                 false);
     }
+
+    @Test
+    void aFolderThatWasClaimedUnderALocaleWithOtherDigitsIsStillItsNodes(@TempDir Path path) throws IOException {
+        NodeFolder folder = used(path, "abc");
+        var founding = new CheckedFile(path.resolve("founding"));
+        founding.write(
+                founding.read().orElseThrow().replace("format 6", "format ٦").replace("3 founders", "٣ founders"));
+
+        assertThat(folder.claim(settings(path, "abc", 0))).isEqualTo(FOUNDING);
+    }
 }
