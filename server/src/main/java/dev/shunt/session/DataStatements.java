@@ -291,7 +291,8 @@ final class DataStatements {
         transaction.requireWritable();
         // The data cannot be asked for twice, so a stale catalog would cost more than the round trip does.
         Catalog catalog = transaction.currentCatalog();
-        String table = copy.table().in(settings.searchPath().over(catalog));
+        String table =
+                access.resolve(names -> copy.table().in(settings.searchPath().over(names)), Privilege.INSERT, catalog);
         var loader = new CopyLoader(copy, table, catalog, settings.timeZone());
         transaction.relyOn(access.use(Privilege.INSERT, table, catalog));
         // It replaces the rows whose keys it gives.

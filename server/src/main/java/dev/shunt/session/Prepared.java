@@ -174,7 +174,7 @@ public final class Prepared {
 
     /** The binding may be an earlier one. The authorization never is, and no bound statement leaves this class without it. */
     BoundStatement bind(Catalog catalog, Settings settings, Access access) {
-        return access.authorize(bind(catalog, settings), catalog);
+        return access.discreetly(catalog, names -> access.authorize(bind(names, settings), names));
     }
 
     private BoundStatement bind(Catalog catalog, Settings settings) {

@@ -83,9 +83,8 @@ record SubscribeStatements(
 
     private String viewOf(Command.Subscribe command) {
         try (Snapshot now = database.latestSnapshot(CommitPoint.START, false)) {
-            String view = command.view().in(settings.searchPath().over(now.catalog()));
-            access.require(Privilege.SELECT, view, now.catalog());
-            return view;
+            return access.resolve(
+                    names -> command.view().in(settings.searchPath().over(names)), Privilege.SELECT, now.catalog());
         }
     }
 }

@@ -25,7 +25,9 @@ public record Viewer(boolean readsAll, Set<String> grantees, BiPredicate<Privile
         visible.entrySet()
                 .removeIf(named -> !hasAnyPrivilegeOn(
                         named.getValue().index().map(IndexDefinition::relation).orElse(named.getKey())));
-        return catalog.withRelations(visible);
+        var tables = new LinkedHashMap<>(catalog.tables());
+        tables.keySet().retainAll(visible.keySet());
+        return new Catalog(tables, visible, catalog.grants());
     }
 
     private boolean hasAnyPrivilegeOn(String relation) {

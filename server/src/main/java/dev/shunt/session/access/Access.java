@@ -15,6 +15,7 @@ import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -25,6 +26,9 @@ import java.util.stream.Stream;
  */
 public final class Access {
     public static final Duration FAILOVER_PATIENCE = Duration.ofSeconds(12);
+
+    /** Of SQLSTATEs: a rollback, a lack of resources, and a cancel or an outage. */
+    private static final Set<String> CLASSES_OF_PASSING_TROUBLE = Set.of("40", "53", "57");
 
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
 
@@ -61,7 +65,16 @@ public final class Access {
                 : statement;
     }
 
-    public void require(Privilege privilege, String relation, Catalog catalog) {
+    /** The relation that a name means, if the user has this privilege on it. */
+    public String resolve(Function<Catalog, String> name, Privilege privilege, Catalog catalog) {
+        return discreetly(catalog, names -> {
+            String relation = name.apply(names);
+            require(privilege, relation, names);
+            return relation;
+        });
+    }
+
+    private void require(Privilege privilege, String relation, Catalog catalog) {
         require(login.requireAccount(), new Need(privilege, relation), catalog);
     }
 
@@ -98,6 +111,34 @@ public final class Access {
     /** System tables need nothing, as they show each user only their own part. */
     private static Stream<Need> needsOf(BoundStatement statement, Catalog catalog) {
         return Need.of(statement).filter(need -> catalog.relations().containsKey(need.relation()));
+    }
+
+    /**
+     * Runs what looks up names and authorizes their use. If that fails, the error is the one that it would have if the graph had only what this user may see,
+     * so that it tells nothing of other relations or their columns, not even that they exist.
+     */
+    public <T> T discreetly(Catalog catalog, Function<Catalog, T> lookup) {
+        try {
+            return lookup.apply(catalog);
+        } catch (SqlException failure) {
+            if (CLASSES_OF_PASSING_TROUBLE.contains(failure.state().code().substring(0, 2)) || seesInputs()) {
+                throw failure;
+            }
+        }
+        try {
+            var _ = lookup.apply(viewerOf(catalog).partOf(catalog));
+        } catch (SqlException failure) {
+            throw failure.state() == SqlState.UNDEFINED_TABLE
+                            && failure.getMessage().startsWith("relation ")
+                    ? new SqlException(
+                            SqlState.INSUFFICIENT_PRIVILEGE,
+                            "permission denied: %s, or user \"%s\" has no privilege on it"
+                                    .formatted(failure.getMessage(), login.name()))
+                    : failure;
+        }
+        throw new SqlException(
+                SqlState.INSUFFICIENT_PRIVILEGE,
+                "permission denied for a relation on the search path; give each name its schema");
     }
 
     /** Whether the user may change any table at all. */
