@@ -269,7 +269,7 @@ class SubscribeIT {
             }
         });
         assertFails(
-                "22023",
+                "72000",
                 "is not from the changelog",
                 () -> write("SUBSCRIBE elder AFTER '" + elder.position + "99999'"));
     }

@@ -35,6 +35,9 @@ final class ClusterChangelog implements Changelog {
     /** With a pause after each, about two seconds. */
     private static final int MOST_LOOKS_FOR_A_CHECKPOINT = 40;
 
+    /** A scan there, and here the page that is being read and the next. */
+    private static final long READ_BYTES_PER_NODE = 640 << 10;
+
     private final ClusterSnapshot snapshot;
     private final Transport transport;
     private final Predicate<NodeId> isRelieved;
@@ -147,6 +150,11 @@ final class ClusterChangelog implements Changelog {
                 .or(() -> snapshot.unfinishedLoad()
                         .filter(load -> load.affected().contains(view))
                         .map(_ -> "a large transaction is being applied"));
+    }
+
+    @Override
+    public long bytesOfARead() {
+        return READ_BYTES_PER_NODE * Set.copyOf(snapshot.frontier().leaders()).size();
     }
 
     @Override

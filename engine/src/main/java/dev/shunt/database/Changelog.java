@@ -20,6 +20,9 @@ public interface Changelog extends AutoCloseable {
     /** Why it stands still, if it does. */
     Optional<String> obstacle();
 
+    /** About how much of the queries' memory an open cursor holds, on all nodes together. */
+    long bytesOfARead();
+
     /** The view at the newest position, as insertions. */
     Cursor rows();
 
@@ -32,7 +35,7 @@ public interface Changelog extends AutoCloseable {
     /**
      * It has every change after {@code oldest}, up to {@code newest}.
      *
-     * @param id the time of its first stamp. Another cluster's changelog, or an earlier one of the view, has other rows at the same positions
+     * @param id from the time of its first stamp. Another cluster's changelog, or an earlier one of the view, has other rows at the same positions
      */
     record Bounds(long id, ChangePosition oldest, ChangePosition newest) {}
 

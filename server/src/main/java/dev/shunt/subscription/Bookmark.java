@@ -62,10 +62,8 @@ public record Bookmark(long changelog, ChangePosition position, long rows) {
                             .formatted(view, bounds.oldest(), position));
         }
         if (!bounds.newest().covers(position)) {
-            throw new SqlException(
-                    SqlState.INVALID_PARAMETER_VALUE,
-                    "position %s is not from the changelog of \"%s\" on this cluster, which ends at %s"
-                            .formatted(this, view, bounds.newest()));
+            // After a vouch the changelog keeps its id until its next stamp.
+            throw new OtherChangelogException(this, view, bounds.newest());
         }
     }
 

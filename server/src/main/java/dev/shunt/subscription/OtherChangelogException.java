@@ -1,5 +1,6 @@
 package dev.shunt.subscription;
 
+import dev.shunt.database.ChangePosition;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 
@@ -11,5 +12,13 @@ public final class OtherChangelogException extends SqlException {
                 ("position %s is from another changelog than \"%s\" has now, as after a restore, or when the view was given other columns."
                                 + " Discard your copy, and subscribe without AFTER")
                         .formatted(bookmark, view));
+    }
+
+    OtherChangelogException(Bookmark bookmark, String view, ChangePosition end) {
+        super(
+                SqlState.SNAPSHOT_TOO_OLD,
+                ("position %s is not from the changelog of \"%s\" on this cluster, which ends at %s, as after a vouch."
+                                + " Discard your copy, and subscribe without AFTER")
+                        .formatted(bookmark, view, end));
     }
 }

@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
@@ -28,12 +29,21 @@ public final class Subscription implements AutoCloseable {
     public static final int VALUES = 2;
 
     private static final Duration FAILOVER_PATIENCE = Duration.ofSeconds(12);
+    private static final Duration MEMORY_PATIENCE = Duration.ofMinutes(1);
     private static final Duration HEARTBEAT = Duration.ofSeconds(1);
 
     /** A read pins the files of an epoch, so it is ended if no row is taken for this long. Only that of a snapshot cannot go on later. */
     private static final Duration IDLE_IN_CHANGES = Duration.ofSeconds(10);
 
     private static final Duration IDLE_IN_SNAPSHOT = Duration.ofMinutes(5);
+
+    /** While others wait for its memory, a read of changes is ended after this long, and a snapshot once it has been idle for the next. */
+    private static final Duration TURN_IN_CHANGES = Duration.ofMillis(500);
+
+    private static final Duration IDLE_IN_AWAITED_SNAPSHOT = Duration.ofSeconds(10);
+
+    /** A read that goes on within a position first passes over the rows that it has given. Its turn is at least so many times that long. */
+    private static final int TURN_PER_START = 4;
 
     private final Database database;
     private final Feeds feeds;
@@ -57,6 +67,15 @@ public final class Subscription implements AutoCloseable {
     private boolean atMark;
     private boolean pulled;
     private long pulledAtNanos;
+
+    /** Of its own read: how it gives its memory back, when it began, and when its turn ends, which its first row decides. */
+    private Runnable giveBack = () -> {};
+
+    private long begunAtNanos;
+    private OptionalLong turnEndsAtNanos = OptionalLong.empty();
+
+    /** Since when its reads have found no memory, and given no row. */
+    private OptionalLong refusedSinceNanos = OptionalLong.empty();
 
     /** Without a bookmark it starts with a snapshot. */
     public Subscription(Database database, Feeds feeds, String view, Optional<Bookmark> after) {
@@ -156,7 +175,7 @@ public final class Subscription implements AutoCloseable {
             return row;
         } catch (SqlException failure) {
             endOwnRead();
-            if (failure.state() != SqlState.SERIALIZATION_FAILURE) {
+            if (failure.state() != SqlState.SERIALIZATION_FAILURE && !mayFindMemoryLater(failure)) {
                 throw failure;
             }
             requireWholeSnapshot();
@@ -167,7 +186,16 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
+    private boolean mayFindMemoryLater(SqlException failure) {
+        if (failure.state() != SqlState.OUT_OF_MEMORY || Bookmark.IN_SNAPSHOT.equals(bookmark)) {
+            return false;
+        }
+        refusedSinceNanos = OptionalLong.of(refusedSinceNanos.orElse(System.nanoTime()));
+        return System.nanoTime() - refusedSinceNanos.getAsLong() < MEMORY_PATIENCE.toNanos();
+    }
+
     private void passed(Object[] row) {
+        refusedSinceNanos = OptionalLong.empty();
         bookmark = (String) row[POSITION];
         atMark = isMark(row);
     }
@@ -184,6 +212,11 @@ public final class Subscription implements AutoCloseable {
             return shared.hasNext() ? shared.next() : null;
         }
         Object[] row = own.next();
+        if (turnEndsAtNanos.isEmpty()) {
+            long now = System.nanoTime();
+            turnEndsAtNanos =
+                    OptionalLong.of(now + Math.max(TURN_IN_CHANGES.toNanos(), TURN_PER_START * (now - begunAtNanos)));
+        }
         if (own.hasEnded()) {
             endOwnRead();
         }
@@ -208,6 +241,7 @@ public final class Subscription implements AutoCloseable {
     private void beginOwnRead() {
         CountDownLatch news = feed.nextNews();
         Changelog log = pin(database, view);
+        Optional<Changelog.Bounds> bounds;
         try {
             if (!log.fields().equals(fields)) {
                 throw new SqlException(
@@ -216,17 +250,34 @@ public final class Subscription implements AutoCloseable {
                                 .formatted(view));
             }
             Optional<Bookmark> after = Optional.ofNullable(bookmark).map(Bookmark::parse);
-            boundsOf(log).ifPresent(bounds -> {
-                admit(after, bounds);
-                own = new ChangeRows(log, after);
-            });
+            bounds = boundsOf(log);
+            if (bounds.isPresent()) {
+                admit(after, bounds.get());
+                openInTurn(log, after);
+            }
         } finally {
             if (own == null) {
                 log.close();
             }
         }
-        if (own == null) {
+        if (bounds.isEmpty()) {
             await(news, HEARTBEAT);
+        }
+    }
+
+    /** It gives up after a second, so that no epoch stays pinned. */
+    private void openInTurn(Changelog log, Optional<Bookmark> after) {
+        ReadShare share = feeds.share(after.isEmpty());
+        long bytes = log.bytesOfARead();
+        try {
+            if (share.take(bytes, HEARTBEAT)) {
+                giveBack = () -> share.giveBack(bytes);
+                begunAtNanos = System.nanoTime();
+                turnEndsAtNanos = OptionalLong.empty();
+                own = new ChangeRows(log, after);
+            }
+        } catch (InterruptedException _) {
+            throw cancelled();
         }
     }
 
@@ -253,6 +304,8 @@ public final class Subscription implements AutoCloseable {
             own.close();
             own = null;
         }
+        giveBack.run();
+        giveBack = () -> {};
     }
 
     /** For the feed's thread. */
@@ -261,14 +314,23 @@ public final class Subscription implements AutoCloseable {
             try {
                 pulledAtNanos = pulled ? System.nanoTime() : pulledAtNanos;
                 pulled = false;
-                if (System.nanoTime() - pulledAtNanos
-                        > (Bookmark.IN_SNAPSHOT.equals(bookmark) ? IDLE_IN_SNAPSHOT : IDLE_IN_CHANGES).toNanos()) {
+                if (own != null && mustEndOwnRead()) {
                     endOwnRead();
                 }
             } finally {
                 lock.unlock();
             }
         }
+    }
+
+    private boolean mustEndOwnRead() {
+        long now = System.nanoTime();
+        boolean inSnapshot = Bookmark.IN_SNAPSHOT.equals(bookmark);
+        boolean isAwaited = feeds.share(inSnapshot).isShort();
+        if (inSnapshot) {
+            return now - pulledAtNanos > (isAwaited ? IDLE_IN_AWAITED_SNAPSHOT : IDLE_IN_SNAPSHOT).toNanos();
+        }
+        return now - pulledAtNanos > IDLE_IN_CHANGES.toNanos() || (isAwaited && now - turnEndsAtNanos.orElse(now) > 0);
     }
 
     /** Tries again while a failover takes the epochs away. */
@@ -297,8 +359,12 @@ public final class Subscription implements AutoCloseable {
         try {
             var _ = latch.await(most.toMillis(), TimeUnit.MILLISECONDS);
         } catch (InterruptedException _) {
-            throw new SqlException(SqlState.QUERY_CANCELED, "the subscription was cancelled");
+            throw cancelled();
         }
+    }
+
+    private static SqlException cancelled() {
+        return new SqlException(SqlState.QUERY_CANCELED, "the subscription was cancelled");
     }
 
     @Override

@@ -18,6 +18,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -107,7 +108,13 @@ final class Stamper {
         unchanged.addAll(whole);
         var checkpoint =
                 new CheckpointId(generation, term.state().checkpoint().id().number() + 1);
-        return new Stamp(position, checkpoint, term.loop().wallMillis(), whole, readers);
+        return new Stamp(
+                position,
+                checkpoint,
+                term.loop().wallMillis(),
+                whole,
+                readers,
+                Optional.of(true).filter(_ -> term.shape().featureLevel() >= 5));
     }
 
     boolean hasStampToGive() {

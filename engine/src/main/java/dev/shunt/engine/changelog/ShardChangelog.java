@@ -143,7 +143,7 @@ public final class ShardChangelog {
         long id = head.filter(old ->
                         stamp.checkpoint().generation() - old.checkpoint.generation() < GENERATIONS_THAT_A_VOUCH_SKIPS)
                 .map(old -> old.bounds.id())
-                .orElse(stamp.atMillis());
+                .orElse(stamp.newIdOf(output.id()));
         Map<String, ChangePosition> earlier = head.map(Head::grantedFrom).orElse(Map.of());
         var grantedFrom = new TreeMap<String, ChangePosition>();
         stamp.readers()

@@ -31,6 +31,24 @@ class ShardChangelogTest {
         assertThat(idAfterAStampIn(vouch + 20_000)).isNotIn(first, second);
     }
 
+    @Test
+    void twoThatBeginTogetherHaveDifferentIds() {
+        Store.Output other = output.with(new StoreId(2), List.of());
+        var stamp =
+                new Stamp(new ChangePosition(1, 1), new CheckpointId(1, 1), 1_000, List.of(output.id(), other.id()));
+
+        assertThat(List.of(output, other))
+                .map(each -> {
+                    new ShardChangelog(state, each).stamp(stamp, state, WorkContext.ofQuery(_ -> {}));
+                    return new ShardChangelog(state, each)
+                            .head()
+                            .orElseThrow()
+                            .bounds()
+                            .id();
+                })
+                .doesNotHaveDuplicates();
+    }
+
     private long idAfterAStampIn(long generation) {
         point++;
         var stamp = new Stamp(
