@@ -82,14 +82,15 @@ final class LedgerAudit {
             voters.all().forEach(node -> ask(node, round.get()));
         }
         boolean outvoted = judge(round.get(), voters);
-        reviewDoubt(round.get(), voters);
+        // One that is outvoted gives this ledger up.
+        inDoubt = !outvoted && staysInDoubt(round.get(), voters);
         return outvoted;
     }
 
-    private void reviewDoubt(Round current, VoterSet voters) {
+    private boolean staysInDoubt(Round current, VoterSet voters) {
         Set<NodeId> agreeing = current.thoseWith(current.own);
         agreeing.add(transport.self());
-        inDoubt = (inDoubt || current.reported) && !voters.hasMajorityIn(agreeing);
+        return (inDoubt || current.reported) && !voters.hasMajorityIn(agreeing);
     }
 
     private void ask(NodeId node, Round current) {

@@ -4,6 +4,7 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.stream.IntStream;
@@ -12,6 +13,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class LedgerAuditTest {
@@ -68,6 +70,31 @@ class LedgerAuditTest {
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
             assertThat(rig.diskOf(0).resolve("damaged")).doesNotExist();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void twoVotersThatDifferServeAgainOnceOneHasAnEmptyLog(int wrong) throws IOException {
+        try (var rig = new LogRig(folder, 2, 2)) {
+            rig.lead(0, 0, 1);
+            rig.ledger(wrong).misread(5);
+            rig.writeLittle();
+            long term = rig.ledger(0).term();
+            compareOften(rig, 0, 1);
+            eventually(() -> assertThat(rig.log(0).confirmLead(term)).isCompletedExceptionally());
+
+            rig.stop(wrong);
+            Files.move(rig.diskOf(wrong), folder.resolve("aside"));
+            rig.start(wrong, false);
+
+            eventually(() -> {
+                int leader = rig.leader();
+                assertThat(rig.log(leader).confirmLead(rig.ledger(leader).term()))
+                        .succeedsWithin(Duration.ofSeconds(1));
+            });
+            rig.writeLittle();
+            rig.assertHealthy(0, 1);
         }
     }
 
