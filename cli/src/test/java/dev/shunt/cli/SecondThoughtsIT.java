@@ -273,7 +273,7 @@ class SecondThoughtsIT {
         Edits edits = edits(orders("", 0), orders("", 1), List.of());
 
         // All that an apply has done when it is killed while the cluster plans.
-        tracker.sending("unanswered", edits.definitions());
+        tracker.sending("unanswered", edits.definitions(), List.of());
         follow(admin.apply(ApplyRequest.of(request(orders("", 1), LOSSY).with(edits), "unanswered", ME)));
 
         assertThat(cluster.shunt("apply", folder.toString(), "--yes").exit()).isZero();

@@ -3,7 +3,6 @@ package dev.shunt.sources;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
@@ -41,7 +40,7 @@ final class SourceRig implements AutoCloseable {
     }
 
     void declare(Map<String, SourceSpec> sources) {
-        admin.declareSources(new SourceApi.DeclareSources(sources, false));
+        SourceDeclarations.apply(admin, sources);
     }
 
     void forgetAll() {

@@ -11,9 +11,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunt.admin.Json;
-import dev.shunt.admin.SourceApi;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
+import dev.shunt.sources.SourceDeclarations;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.ReleaseFixture;
@@ -123,7 +123,7 @@ record FixtureChecks(LocalCluster cluster, ReleaseFixture.Expected expected) {
     void viewsFollowDeletions() throws SQLException {
         try (var client = new AdminClient(ClusterUrl.parse(cluster.url()))) {
             // No client may write to a source's table.
-            client.declareSources(new SourceApi.DeclareSources(Map.of(), false));
+            SourceDeclarations.apply(client, Map.of());
             expected.sources().fieldNames().forEachRemaining(client::resetSource);
         }
         try (Connection connection = cluster.connect(0)) {

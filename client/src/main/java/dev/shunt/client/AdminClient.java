@@ -1,6 +1,7 @@
 package dev.shunt.client;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.Declarations;
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MembershipApi;
@@ -269,17 +270,27 @@ public final class AdminClient implements AutoCloseable {
         }
     }
 
-    public SourceApi.SourceChanges declareSources(SourceApi.DeclareSources request) {
-        var command = request.dryRun() ? SourceApi.PLAN_SOURCES : SourceApi.DECLARE_SOURCES;
-        return call(command, request, PLANNING);
+    public SourceApi.MergedDeclarations mergeDeclarations(SourceApi.MergeDeclarations request) {
+        return call(SourceApi.MERGE_DECLARATIONS, request, PLANNING);
     }
 
-    /** Changes nothing, but fails if declaring them would, also for want of the right to, or if one would then stop. */
-    public void checkSources(SourceApi.CheckSources request) {
-        var _ = call(
-                request.sources().isPresent() ? SourceApi.CHECK_SOURCES : SourceApi.CHECK_FOLLOWED_TABLES,
-                request,
+    /** How these differ from the live ones, in a way that a node of feature level 4 can answer. */
+    public SourceApi.SourceChanges planSources(Declarations wanted) {
+        return call(
+                SourceApi.PLAN_SOURCES,
+                new SourceApi.DeclareSources(wanted.sources(), Optional.of(wanted.sinks()), true),
                 PLANNING);
+    }
+
+    /** Changes nothing, but fails for want of the right to make the edits, or if a source would then stop. */
+    public void checkDeclarations(SourceApi.CheckDeclarations request) {
+        var _ = call(SourceApi.CHECK_DECLARATIONS, request, PLANNING);
+    }
+
+    /** Fails if a live source would stop under these definitions. */
+    public void checkFollowedTables(List<SourceFile> definitions) {
+        var _ = call(
+                SourceApi.CHECK_FOLLOWED_TABLES, new SourceApi.CheckSources(Optional.empty(), definitions), PLANNING);
     }
 
     public SourceApi.SourceChanges resetSource(String name) {

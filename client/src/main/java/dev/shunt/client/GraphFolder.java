@@ -64,8 +64,7 @@ public final class GraphFolder {
                 }
                 if (attributes.isSymbolicLink()) {
                     // Passing over it would drop whatever it defines.
-                    throw new IOException("%s is a link to %s, which does not exist. Mend the link, or delete it."
-                            .formatted(file, Files.readSymbolicLink(file)));
+                    throw brokenLink(file);
                 }
                 if (attributes.isRegularFile() && hasSqlExtension(file.toString())) {
                     found.add(file);
@@ -82,6 +81,11 @@ public final class GraphFolder {
             }
         });
         return found;
+    }
+
+    public static IOException brokenLink(Path link) throws IOException {
+        return new IOException("%s is a link to %s, which does not exist. Mend the link, or delete it."
+                .formatted(link, Files.readSymbolicLink(link)));
     }
 
     public static String textOf(Path file) throws IOException {

@@ -16,6 +16,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
 import dev.shunt.security.Role;
 import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 
@@ -85,6 +86,7 @@ public interface MigrationApi {
      * @param allowMassDrop whether it may drop most of a large graph
      * @param author whose own migrations a folder without a base may undo. {@code apply} puts its author here
      * @param overwrite whether sources without {@code edits} may undo other people's migrations too
+     * @param declarations the changes to sources and sinks, which only an admin may apply
      */
     record PlanRequest(
             List<SourceFile> sources,
@@ -92,10 +94,11 @@ public interface MigrationApi {
             Optional<Edits> edits,
             boolean allowMassDrop,
             Optional<String> author,
-            Optional<Boolean> overwrite) {
+            Optional<Boolean> overwrite,
+            @Since(5) Optional<List<DeclarationEdit>> declarations) {
         public PlanRequest(
                 List<SourceFile> sources, PlanOptions options, Optional<Edits> edits, boolean allowMassDrop) {
-            this(sources, options, edits, allowMassDrop, Optional.empty(), Optional.empty());
+            this(sources, options, edits, allowMassDrop, Optional.empty(), Optional.empty(), Optional.empty());
         }
 
         public PlanRequest(List<SourceFile> sources, PlanOptions options) {
@@ -103,15 +106,30 @@ public interface MigrationApi {
         }
 
         public PlanRequest with(Edits only) {
-            return new PlanRequest(sources, options, Optional.of(only), allowMassDrop, author, overwrite);
+            return new PlanRequest(sources, options, Optional.of(only), allowMassDrop, author, overwrite, declarations);
         }
 
         public PlanRequest by(String name) {
-            return new PlanRequest(sources, options, edits, allowMassDrop, Optional.of(name), overwrite);
+            return new PlanRequest(sources, options, edits, allowMassDrop, Optional.of(name), overwrite, declarations);
         }
 
         public PlanRequest overwriting(boolean allowed) {
-            return new PlanRequest(sources, options, edits, allowMassDrop, author, Optional.of(allowed));
+            return new PlanRequest(sources, options, edits, allowMassDrop, author, Optional.of(allowed), declarations);
+        }
+
+        public PlanRequest declaring(List<DeclarationEdit> changes) {
+            return new PlanRequest(
+                    sources,
+                    options,
+                    edits,
+                    allowMassDrop,
+                    author,
+                    overwrite,
+                    Optional.of(changes).filter(all -> !all.isEmpty()));
+        }
+
+        public List<DeclarationEdit> declarationEdits() {
+            return declarations.orElse(List.of());
         }
     }
 

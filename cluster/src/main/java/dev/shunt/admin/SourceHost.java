@@ -1,5 +1,6 @@
 package dev.shunt.admin;
 
+import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import java.time.Duration;
@@ -29,6 +30,15 @@ public interface SourceHost {
 
     /** For such a table of a running migration. Does not block. */
     ColumnFill fillOf(Catalog.Writable widened);
+
+    /** Without those that have been removed. Does not block. */
+    Map<String, SourceSpec> declared();
+
+    /**
+     * The source offsets by which a swap makes these edits. Their readers are held back for a moment, so that a busy one
+     * cannot void that swap again and again. Does not block.
+     */
+    List<SourceOffset> prepareSwap(List<DeclarationEdit> edits);
 
     /** Blocks while it asks the origins. */
     SourceApi.SourceChanges check(SourceApi.CheckSources request);

@@ -267,13 +267,15 @@ public record Journal(
                 && step.migration().plan().next().number() == live.number() + 1;
     }
 
-    /** Void if the plan was made from another version, or a migration that it overlaps has begun since. */
+    /** Void if the plan was made from another version, or a migration has begun since that it overlaps or is in conflict with. */
     Optional<Journal> begin(Step.BeginMigration step, CommitPoint committed) {
         Migration migration = step.migration();
         if (!isDue(migration.id(), migration.submission())
                 || !isBasisOf(step)
                 || running.stream()
-                        .anyMatch(other -> migration.claim().blockedBy(other).isPresent())) {
+                        .anyMatch(other -> migration.claim().blockedBy(other).isPresent())
+                || SinkFit.conflict(migration.plan(), migration.claim(), migration.declarationEdits(), running)
+                        .isPresent()) {
             return Optional.empty();
         }
         Optional<Standstill> standstill = migration

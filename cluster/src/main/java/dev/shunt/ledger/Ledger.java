@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.change.Blocker;
@@ -80,7 +81,7 @@ public final class Ledger implements LogApplier {
     private SetAsides setAside = SetAsides.NONE;
     private Optional<Step.AdoptSemantics> semantics = Optional.empty();
     private boolean holdsUpgrades;
-    private volatile Map<String, DeclaredSink> sinks = Map.of();
+    private Map<String, DeclaredSink> sinks = Map.of();
     private TwinnedLoads twinned = TwinnedLoads.NONE;
     private long publishedAtMillis;
     private Import.Stage importStage = Import.Stage.AWAITED;
@@ -141,7 +142,8 @@ public final class Ledger implements LogApplier {
         return semantics;
     }
 
-    public Map<String, DeclaredSink> sinks() {
+    /** Like the chronicle, they are never behind {@link #state}. */
+    public synchronized Map<String, DeclaredSink> sinks() {
         return sinks;
     }
 
@@ -523,7 +525,7 @@ public final class Ledger implements LogApplier {
             case Step.BeginMigration step -> begin(step);
             case Step.Replan step -> moveTo(journal.replan(step).map(state.withGenerationEnded()::journalled));
             case Step.Requeue step -> requeue(step);
-            case Step.Swap step -> moveTo(state.swap(step));
+            case Step.Swap step -> swap(step);
             case Step.MendText step -> moveTo(journal.mend(step.text()).map(state::journalled));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
@@ -557,6 +559,21 @@ public final class Ledger implements LogApplier {
         importStage = Import.Stage.OVER;
         transactions.replaceSourceOffsets(step.sourceOffsets());
         return Verdict.APPLIED;
+    }
+
+    /** The migration's sources and sinks change with its version, or neither does. */
+    private Verdict swap(Step.Swap step) {
+        List<SourceOffset> sources = step.sources().orElse(List.of());
+        List<DeclarationEdit> edits = state.journal()
+                .running(step.migration())
+                .map(RunningMigration::declarationEdits)
+                .orElse(List.of());
+        Verdict verdict = transactions.areNext(sources) ? moveTo(state.swap(step)) : Verdict.VOID;
+        if (verdict.applied() && !edits.isEmpty()) {
+            transactions.moveSourceOffsets(sources);
+            sinks = DeclaredSink.edited(sinks, edits);
+        }
+        return verdict;
     }
 
     private Verdict requeue(Step.Requeue step) {

@@ -1,6 +1,7 @@
 package dev.shunt.ledger;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
@@ -14,6 +15,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.value.Since;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -31,6 +33,7 @@ import java.util.Optional;
  * @param options what it was asked for with, in case it must be planned again
  * @param unrehearsed the views to compare on real keys before the swap. Absent if there are none
  * @param awaitsRehearsal whether it began without one, and must pass one before the swap
+ * @param declarations what its swap does to sources and sinks. Absent if nothing
  */
 public record Migration(
         long id,
@@ -46,7 +49,8 @@ public record Migration(
         long startedAtMillis,
         PlanOptions options,
         Optional<List<String>> unrehearsed,
-        boolean awaitsRehearsal) {
+        boolean awaitsRehearsal,
+        @Since(5) Optional<List<DeclarationEdit>> declarations) {
     /** One that leaves no view to be compared on real keys. */
     public Migration(
             long id,
@@ -75,7 +79,12 @@ public record Migration(
                 startedAtMillis,
                 options,
                 Optional.empty(),
-                false);
+                false,
+                Optional.empty());
+    }
+
+    public List<DeclarationEdit> declarationEdits() {
+        return declarations.orElse(List.of());
     }
 
     public String author() {
@@ -108,7 +117,8 @@ public record Migration(
                 startedAtMillis,
                 options,
                 unrehearsed,
-                awaitsRehearsal);
+                awaitsRehearsal,
+                declarations);
     }
 
     Migration with(Plan other) {
@@ -126,7 +136,8 @@ public record Migration(
                 startedAtMillis,
                 options,
                 unrehearsed,
-                awaitsRehearsal);
+                awaitsRehearsal,
+                declarations);
     }
 
     /** One that begins again is estimated at full pace, though it keeps its share of the cluster. */

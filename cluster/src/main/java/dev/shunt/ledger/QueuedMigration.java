@@ -56,7 +56,8 @@ public record QueuedMigration(
         return new QueuedMigration(
                 migration.id(),
                 migration.submission(),
-                new PlanRequest(next.sources(), options, Optional.of(Edits.untracked(migration.edits())), true),
+                new PlanRequest(next.sources(), options, Optional.of(Edits.untracked(migration.edits())), true)
+                        .declaring(migration.declarationEdits()),
                 Optional.empty(),
                 migration.plan().tables(),
                 migration.claim(),

@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableWork;
@@ -32,6 +33,11 @@ public record RunningMigration(
         return new Rebase(plan(), migration.footprint(), isUndoing() ? List.of() : migration.edits());
     }
 
+    /** Those that its swap makes. The way back from a rebuild makes none. */
+    public List<DeclarationEdit> declarationEdits() {
+        return isUndoing() ? List.of() : migration.declarationEdits();
+    }
+
     /** Whether the shards keep its hidden state. */
     boolean isInTransition() {
         return !swapped && (migration.hold() || migration.needsFilling());
@@ -48,6 +54,7 @@ public record RunningMigration(
                 && !isUndoing()
                 && (migration.hold()
                         || !migration.edits().isEmpty()
+                        || migration.declarations().isPresent()
                         || migration.rebuiltOnRequest().isPresent());
     }
 

@@ -137,8 +137,18 @@ public sealed interface Step {
      * The point of no return: the new catalog and dataflow replace the old.
      *
      * @param text the migration's edits as the coordinator has merged and checked them. Without it each voter merges them
+     * @param sources the new records of the sources that the migration declares. It is void unless each follows the one in force
      */
-    record Swap(long migration, long atMillis, @Since(5) Optional<MergedText> text) implements Step {
+    record Swap(
+            long migration,
+            long atMillis,
+            @Since(5) Optional<MergedText> text,
+            @Since(5) Optional<List<SourceOffset>> sources)
+            implements Step {
+        public Swap(long migration, long atMillis, Optional<MergedText> text) {
+            this(migration, atMillis, text, Optional.empty());
+        }
+
         public Swap(long migration, long atMillis) {
             this(migration, atMillis, Optional.empty());
         }

@@ -84,6 +84,14 @@ final class Transactions {
         return sourceOffsets.at(point);
     }
 
+    boolean areNext(List<SourceOffset> moved) {
+        return moved.stream().allMatch(sourceOffsets::isNext);
+    }
+
+    void moveSourceOffsets(List<SourceOffset> moved) {
+        moved.forEach(sourceOffset -> sourceOffsets.move(backlog.end(), sourceOffset));
+    }
+
     void replaceSourceOffsets(List<SourceOffset> others) {
         sourceOffsets.replaceAll(backlog.end(), others);
     }

@@ -2,10 +2,13 @@ package dev.shunt.simulation;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.ColumnFill;
+import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceHost;
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import java.time.Duration;
@@ -44,6 +47,16 @@ final class NoSources implements SourceHost {
     @Override
     public Map<String, String> followedTables(Catalog live) {
         return Map.of();
+    }
+
+    @Override
+    public Map<String, SourceSpec> declared() {
+        return Map.of();
+    }
+
+    @Override
+    public List<SourceOffset> prepareSwap(List<DeclarationEdit> edits) {
+        return List.of();
     }
 
     @Override

@@ -157,7 +157,8 @@ public final class Node {
                 gateway,
                 coordinator.ledger()::sourceOffsets,
                 () -> coordinator.ledger().state().catalogOfTheClock(),
-                () -> coordinator.ledger().state().journal().widenedTables());
+                () -> coordinator.ledger().state().journal().widenedTables(),
+                () -> coordinator.ledger().state().journal().swapping().isPresent());
         var _ = sources.standBy();
         coordinator.readThrough(gateway::snapshotOf);
         coordinator.attach(

@@ -183,11 +183,15 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     private String administerAs(Login.Proved proved, String command, String request) {
-        if (command.equals(MigrationApi.APPLY.name())
-                && Requests.read(request, MigrationApi.ApplyRequest.class)
-                        .token()
-                        .startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
-            login.require(Role.ADMIN, "a restore's migration");
+        if (command.equals(MigrationApi.APPLY.name())) {
+            var apply = Requests.read(request, MigrationApi.ApplyRequest.class);
+            if (apply.token().startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
+                login.require(Role.ADMIN, "a restore's migration");
+            }
+            // A declaration can have a node send any secret anywhere.
+            if (apply.plan().declarations().isPresent()) {
+                login.require(Role.ADMIN, "changing sources or sinks");
+            }
         }
         // The console has no session that would have said who asks.
         String reply =

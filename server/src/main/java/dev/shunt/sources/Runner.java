@@ -50,6 +50,7 @@ final class Runner {
     private final Database database;
     private final Register register;
     private final Supplier<List<Catalog.Writable>> widenedTables;
+    private final BooleanSupplier isSwapping;
     /** Those under which a run has stopped. It goes on without them. */
     private final Map<Catalog.Writable, ColumnFill> givenUp = new ConcurrentHashMap<>();
 
@@ -68,7 +69,13 @@ final class Runner {
     /** Why the last run stopped, if only time has ended the pause after it. */
     private Optional<String> retried = Optional.empty();
 
-    private Runner(String name, Database database, Register register, Supplier<List<Catalog.Writable>> widenedTables) {
+    private Runner(
+            String name,
+            Database database,
+            Register register,
+            Supplier<List<Catalog.Writable>> widenedTables,
+            BooleanSupplier isSwapping) {
+        this.isSwapping = isSwapping;
         this.name = name;
         this.database = database;
         this.register = register;
@@ -79,8 +86,12 @@ final class Runner {
     }
 
     static Runner start(
-            String name, Database database, Register register, Supplier<List<Catalog.Writable>> widenedTables) {
-        var runner = new Runner(name, database, register, widenedTables);
+            String name,
+            Database database,
+            Register register,
+            Supplier<List<Catalog.Writable>> widenedTables,
+            BooleanSupplier isSwapping) {
+        var runner = new Runner(name, database, register, widenedTables, isSwapping);
         runner.thread.start();
         return runner;
     }
@@ -193,6 +204,9 @@ final class Runner {
                 return;
             } else if (entry.record().get().removed()) {
                 await(RETRY_STOPPED_AFTER, () -> register.version(name) != entry.version());
+            } else if (isSwapping.getAsBoolean()) {
+                // Its declaration may have come with tables that cannot be read yet.
+                await(RETRY_AFTER, () -> !isSwapping.getAsBoolean());
             } else {
                 runOnce(entry);
             }

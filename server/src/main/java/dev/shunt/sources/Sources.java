@@ -2,6 +2,7 @@ package dev.shunt.sources;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.ColumnFill;
+import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceApi.CheckSources;
 import dev.shunt.admin.SourceApi.DeclareSources;
@@ -34,6 +35,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Keeps a {@link Runner} going for each source in the log, and the clock. Changes which sources there are. */
@@ -45,14 +47,26 @@ public final class Sources implements SourceHost {
 
     private final Supplier<Catalog> withClock;
     private final Supplier<List<Catalog.Writable>> widenedTables;
+    private final BooleanSupplier isSwapping;
     private volatile Optional<Ticker> ticker = Optional.empty();
+
+    /** For a database whose new versions can be read at once. */
+    public Sources(
+            Database database,
+            Supplier<List<SourceOffset>> sourceOffsets,
+            Supplier<Catalog> withClock,
+            Supplier<List<Catalog.Writable>> widened) {
+        this(database, sourceOffsets, withClock, widened, () -> false);
+    }
 
     /** All but the first are those of this node's ledger. */
     public Sources(
             Database database,
             Supplier<List<SourceOffset>> sourceOffsets,
             Supplier<Catalog> withClock,
-            Supplier<List<Catalog.Writable>> widenedTables) {
+            Supplier<List<Catalog.Writable>> widenedTables,
+            BooleanSupplier isSwapping) {
+        this.isSwapping = isSwapping;
         this.widenedTables = widenedTables;
         this.withClock = withClock;
         this.database = database;
@@ -74,7 +88,7 @@ public final class Sources implements SourceHost {
         tickInto(Optional.ofNullable(withClock.get().tables().get(ClockTables.TICKS)));
         runners.values().removeIf(Runner::hasEnded);
         for (String name : register.names()) {
-            runners.computeIfAbsent(name, _ -> Runner.start(name, database, register, widenedTables));
+            runners.computeIfAbsent(name, _ -> Runner.start(name, database, register, widenedTables, isSwapping));
         }
     }
 
@@ -137,6 +151,19 @@ public final class Sources implements SourceHost {
                         .containsKey(table.definition().name()))
                 .map(Map.Entry::getKey)
                 .findFirst();
+    }
+
+    @Override
+    public Map<String, SourceSpec> declared() {
+        return register.declared();
+    }
+
+    @Override
+    public List<SourceOffset> prepareSwap(List<DeclarationEdit> edits) {
+        return edits.stream()
+                .filter(edit -> edit.kind() == DeclarationEdit.Kind.SOURCE)
+                .map(edit -> register.reserve(edit.name(), record -> redeclare(edit.name(), record, edit.source())))
+                .toList();
     }
 
     @Override

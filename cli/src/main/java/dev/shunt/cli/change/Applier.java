@@ -3,6 +3,7 @@ package dev.shunt.cli.change;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Problem;
+import dev.shunt.admin.SourceApi.MergedDeclarations;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Edits;
 import dev.shunt.change.MigrationReport;
@@ -15,13 +16,12 @@ import dev.shunt.cli.input.SavedPlan;
 import dev.shunt.cli.show.Palette;
 import dev.shunt.cli.show.PlanText;
 import dev.shunt.cli.track.BaseFile;
+import dev.shunt.cli.track.Declared;
 import dev.shunt.cli.track.GitCommit;
 import dev.shunt.cli.track.Tracker;
 import dev.shunt.client.AdminClient;
-import dev.shunt.client.Unreachable;
 import dev.shunt.sql.text.GraphText;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -78,17 +78,25 @@ final class Applier {
         if (track || scope.tracker().isPresent()) {
             BaseFile.checkWritableIn(input.folder());
         }
+        MergedDeclarations merged = scope.declarations().merge(merge.overwrites(), author.name(), client);
+        if (merged.problem().isPresent()) {
+            return cluster.fail(merged.problem().get());
+        }
+        FolderDeclarations.wordOfKept(merged).ifPresent(cluster::say);
         var change = new PreparedChange(
                 input,
-                flags.request(input.sources(), scope.edits(), settings.budget()).overwriting(merge.overwrites()),
-                scope.ownFeeds() ? settings : settings.withoutSources(),
+                flags.request(input.sources(), scope.edits(), settings.budget())
+                        .overwriting(merge.overwrites())
+                        .declaring(merged.edits()),
+                settings,
                 false,
                 Optional.empty(),
                 head,
                 () -> scope.tracker().or(() -> track ? Tracker.start(input, client) : Optional.empty()),
                 () -> scope.edits()
                         .map(Edits::definitions)
-                        .orElseGet(() -> new GraphText(List.of()).editsTo(new GraphText(input.sources()))));
+                        .orElseGet(() -> new GraphText(List.of()).editsTo(new GraphText(input.sources()))),
+                scope.declarations().ownEdits(merged));
         return confirmAndRun(change, client, cluster);
     }
 
@@ -143,7 +151,8 @@ final class Applier {
                 message,
                 CompletableFuture.completedFuture(Optional.empty()),
                 () -> tracker,
-                () -> request.edits().orElseThrow().definitions());
+                () -> request.edits().orElseThrow().definitions(),
+                request.declarationEdits().stream().map(Declared::of).toList());
     }
 
     private int confirmAndRun(PreparedChange change, AdminClient client, ClusterOptions cluster) {
@@ -154,9 +163,7 @@ final class Applier {
         if (shown.plan().problem().isPresent()) {
             return cluster.fail(shown.plan().problem().get(), change.input());
         }
-        List<String> sourceChanges = change.settings().planSources(client);
-        sourceChanges.forEach(cluster::say);
-        if (!(shown.plan().tables().isEmpty() && sourceChanges.isEmpty()) && !confirmed(shown, cluster)) {
+        if (!shown.plan().tables().isEmpty() && !confirmed(shown, cluster)) {
             return cluster.fail(
                     new Problem(Problem.Kind.REFUSED, "Not confirmed. Nothing was changed. In a script, pass --yes."));
         }
@@ -164,17 +171,10 @@ final class Applier {
     }
 
     private int run(PreparedChange change, Optional<Expectation> expected, AdminClient client, ClusterOptions cluster) {
-        if (change.request().options().hold()
-                && !change.settings().planSources(client).isEmpty()) {
-            return cluster.fail(new Problem(
-                    Problem.Kind.REFUSED,
-                    "Changes to sources cannot be held. Nothing was changed. Hold this with the sources as they are live,"
-                            + " and apply the new shunt.toml once it is promoted."));
-        }
         change.settings().checkSources(change.request(), client);
         String token = UUID.randomUUID().toString();
         Optional<Tracker> tracker = change.tracker().get();
-        tracker.ifPresent(base -> base.sending(token, change.ownEdits().get()));
+        tracker.ifPresent(base -> base.sending(token, change.ownEdits().get(), change.ownDeclarations()));
         try (var watching = new Watching(cluster)) {
             MigrationApi.ApplyReply reply = client.apply(new MigrationApi.ApplyRequest(
                     change.request(),
@@ -209,32 +209,21 @@ final class Applier {
             ClusterOptions cluster) {
         Optional<Tracker> tracker = change.tracker().get();
         tracker.ifPresent(
-                base -> base.began(begun.id(), token, change.ownEdits().get()));
+                base -> base.began(begun.id(), token, change.ownEdits().get(), change.ownDeclarations()));
         MigrationReport outcome = watching.follow(begun, client);
         tracker.ifPresent(base -> base.ended(outcome));
         if (outcome.phase() == Phase.DONE) {
-            SourceFollowUp.run(outcome, change.settings(), client, cluster);
-            noteSources(change, tracker);
+            change.request().declarationEdits().forEach(edit -> cluster.say(edit.sentence()));
+            SourceColumns.await(outcome, client, cluster);
         }
         return Exit.of(outcome);
     }
 
     private static int finishWithoutMigration(PreparedChange change, AdminClient client, ClusterOptions cluster) {
         Optional<Tracker> tracker = change.tracker().get();
-        tracker.ifPresent(base -> base.foundLive(change.ownEdits().get()));
-        List<String> declared = change.settings().declareSources(client);
-        try {
-            noteSources(change, tracker);
-        } catch (UncheckedIOException failure) {
-            throw new Unreachable("The sources are as declared. " + failure.getMessage());
-        }
-        cluster.result(
-                Map.of("tables", List.of()), () -> declared.isEmpty() ? "No changes." : String.join("\n", declared));
+        tracker.ifPresent(base -> base.foundLive(change.ownEdits().get(), change.ownDeclarations()));
+        cluster.result(Map.of("tables", List.of()), () -> "No changes.");
         return Exit.DONE;
-    }
-
-    private static void noteSources(PreparedChange change, Optional<Tracker> tracker) {
-        tracker.ifPresent(base -> change.settings().fingerprintOfSources().ifPresent(base::declared));
     }
 
     private static boolean confirmed(MigrationApi.Explanation plan, ClusterOptions cluster) {

@@ -1,5 +1,6 @@
 package dev.shunt.cli.change;
 
+import dev.shunt.admin.Declarations;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Edits;
 import dev.shunt.cli.input.GraphInput;
@@ -45,9 +46,8 @@ final class MergeFlags {
     /**
      * @param edits empty if the whole folder is to take the place of the live graph
      * @param tracker present if the folder has a base of its own, which {@code edits} start from
-     * @param ownFeeds whether the sources in shunt.toml are to be declared
      */
-    record Scope(Optional<Edits> edits, Optional<Tracker> tracker, boolean ownFeeds) {}
+    record Scope(Optional<Edits> edits, Optional<Tracker> tracker, FolderDeclarations declarations) {}
 
     boolean overwrites() {
         return overwrite;
@@ -64,24 +64,32 @@ final class MergeFlags {
 
     /** @throws dev.shunt.value.SqlException if the folder has a syntax error */
     Scope scopeOf(GraphInput input, ShuntToml settings, AdminClient client) throws IOException {
+        Optional<Declarations> wanted = settings.declarations().filter(_ -> !selects());
         if (base.isPresent()) {
-            GraphInput old = GraphInput.read(base.get(), client::liveSources);
-            boolean sameFeeds = ShuntToml.beside(old.folder()).sources().equals(settings.sources());
-            return new Scope(since(old.sources(), input, List.of()), Optional.empty(), !selects() && !sameFeeds);
+            GraphInput old = GraphInput.readEarlier(base.get(), client::liveSources);
+            Declarations before = ShuntToml.beside(old.folder()).declarations().orElse(Declarations.NONE);
+            return new Scope(
+                    since(old.sources(), input, List.of()), Optional.empty(), FolderDeclarations.since(before, wanted));
         }
         Optional<Tracker> tracker = Tracker.find(input, client);
-        Optional<BaseFile.Contents> own =
-                tracker.map(Tracker::settle).filter(kept -> !kept.files().isEmpty());
+        Optional<BaseFile.Contents> own = tracker.map(
+                        found -> found.settle(settings.declarations().orElse(Declarations.NONE)))
+                .filter(kept -> !kept.files().isEmpty());
         if (own.isPresent()) {
             List<Long> pending = own.get().pending().stream()
                     .map(BaseFile.Pending::migration)
                     .toList();
-            boolean sameFeeds = own.get().feeds().equals(settings.fingerprintOfSources());
-            return new Scope(since(own.get().files(), input, pending), tracker, !selects() && !sameFeeds);
+            return new Scope(
+                    since(own.get().files(), input, pending),
+                    tracker,
+                    FolderDeclarations.since(own.get(), wanted, pending));
         }
         return selects()
-                ? new Scope(Optional.of(selectedWithoutBase(input, client)), Optional.empty(), false)
-                : new Scope(Optional.empty(), tracker, true);
+                ? new Scope(
+                        Optional.of(selectedWithoutBase(input, client)),
+                        Optional.empty(),
+                        FolderDeclarations.withoutBase(wanted))
+                : new Scope(Optional.empty(), tracker, FolderDeclarations.withoutBase(wanted));
     }
 
     private Optional<Edits> since(List<SourceFile> old, GraphInput input, List<Long> pending) {

@@ -3,6 +3,7 @@ package dev.shunt.cli.change;
 import dev.shunt.admin.MigrationApi.Explanation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
+import dev.shunt.admin.SourceApi.MergedDeclarations;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.input.GraphInput;
@@ -97,14 +98,19 @@ public final class PlanCommand implements Callable<Integer> {
             } catch (SqlException invalid) {
                 return fail(new Problem(Problem.Kind.BAD_INPUT, invalid.getMessage()), desired);
             }
+            MergedDeclarations merged = scope.declarations().merge(merge.overwrites(), author.name(), client);
+            if (merged.problem().isPresent()) {
+                return fail(merged.problem().get(), desired);
+            }
             PlanRequest request = flags.request(desired.sources(), scope.edits(), settings.budget())
                     .overwriting(merge.overwrites())
+                    .declaring(merged.edits())
                     .by(author.name());
             Explanation plan = client.explain(request);
             if (plan.plan().problem().isPresent()) {
                 return fail(plan.plan().problem().get(), desired);
             }
-            (scope.ownFeeds() ? settings : settings.withoutSources()).checkSourcesIfAllowed(request, client);
+            settings.checkSourcesIfAllowed(request, client);
             if (out.isPresent()) {
                 SavedPlan.write(
                         out.get(),
@@ -113,19 +119,15 @@ public final class PlanCommand implements Callable<Integer> {
                         scope.tracker().map(tracker -> tracker.file().path()));
             }
             int exit = show(plan);
-            List<String> sourceChanges = scope.ownFeeds() ? settings.planSources(client) : List.of();
-            sourceChanges.forEach(cluster::say);
+            merged.edits().forEach(edit -> cluster.say(edit.sentence()));
+            FolderDeclarations.wordOfKept(merged).ifPresent(cluster::say);
             out.ifPresent(file -> System.err.println("\nSaved. To run exactly this: shunt apply " + file));
-            if (out.isPresent() && !sourceChanges.isEmpty()) {
-                System.err.println("The changes to shunt.toml's sources are not saved. For those, apply " + graph
-                        + " afterwards.");
-            }
-            return detailedExitCode && !sourceChanges.isEmpty() ? Exit.CHANGES_PLANNED : exit;
+            return exit;
         }
     }
 
     private int planFrom(Path oldGraph) throws IOException {
-        GraphInput old = GraphInput.read(oldGraph, List::of);
+        GraphInput old = GraphInput.readEarlier(oldGraph, List::of);
         GraphInput desired = GraphInput.read(graph, old::sources);
         EditedPart part = EditedPart.of(old.sources(), desired.sources());
         CompletableFuture<Optional<Problem>> elsewhere = CompletableFuture.supplyAsync(

@@ -2,6 +2,7 @@ package dev.shunt.cli.change;
 
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.cli.input.GraphInput;
+import dev.shunt.cli.track.Declared;
 import dev.shunt.cli.track.Tracker;
 import dev.shunt.sql.text.DefinitionEdit;
 import java.util.List;
@@ -14,7 +15,7 @@ import java.util.function.Supplier;
  *
  * @param revert whether it goes back one version
  * @param message and {@code commit} are for the history, unless flags give others
- * @param tracker finds the base that is to take {@code ownEdits} once they are live. It is asked only after the request,
+ * @param tracker finds the base that is to take {@code ownEdits} and {@code ownDeclarations} once they are live. It is asked only after the request,
  *     as a cluster has no id before its first migration
  */
 record PreparedChange(
@@ -25,4 +26,5 @@ record PreparedChange(
         Optional<String> message,
         CompletableFuture<Optional<String>> commit,
         Supplier<Optional<Tracker>> tracker,
-        Supplier<List<DefinitionEdit>> ownEdits) {}
+        Supplier<List<DefinitionEdit>> ownEdits,
+        List<Declared> ownDeclarations) {}

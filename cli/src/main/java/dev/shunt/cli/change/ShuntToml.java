@@ -11,7 +11,7 @@ import com.fasterxml.jackson.databind.exc.ValueInstantiationException;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.dataformat.toml.TomlMapper;
 import com.fasterxml.jackson.datatype.jdk8.Jdk8Module;
-import dev.shunt.admin.Expectation;
+import dev.shunt.admin.Declarations;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.SinkSpec;
 import dev.shunt.admin.SourceApi;
@@ -19,11 +19,11 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.client.AdminClient;
+import dev.shunt.client.GraphFolder;
 import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,48 +34,36 @@ import java.util.stream.Stream;
 /**
  * A graph's {@code shunt.toml}.
  *
- * @param sources absent if there is no such file, which leaves them and the sinks as they are
- * @param followsPostgres whether some table has an origin that can be asked for its columns
+ * @param declarations absent if there is no such file, which leaves the sources and sinks as they are
  */
-record ShuntToml(
-        Budget budget,
-        Optional<Map<String, SourceSpec>> sources,
-        Map<String, SinkSpec> sinks,
-        boolean followsPostgres) {
-    static final ShuntToml ABSENT = new ShuntToml(Budget.UNLIMITED, Optional.empty(), Map.of(), false);
+record ShuntToml(Budget budget, Optional<Declarations> declarations) {
+    static final ShuntToml ABSENT = new ShuntToml(Budget.UNLIMITED, Optional.empty());
 
     private static final String NAME = "shunt.toml";
 
     /** From the file in the graph's folder, or else the one next to that folder. */
     static ShuntToml beside(Path graph) throws IOException {
         Optional<Path> file = Stream.of(graph.resolve(NAME), graph.resolve("..").resolve(NAME))
-                .filter(Files::isRegularFile)
+                .filter(path -> Files.isRegularFile(path) || Files.isSymbolicLink(path))
                 .findFirst();
+        if (file.isPresent() && !Files.exists(file.get())) {
+            throw GraphFolder.brokenLink(file.get());
+        }
         return file.isPresent() ? Reader.read(file.get()) : ABSENT;
     }
 
-    /** Only its budget, so that the cluster's sources stay as they are. */
-    ShuntToml withoutSources() {
-        return new ShuntToml(budget, Optional.empty(), Map.of(), followsPostgres);
+    Optional<Map<String, SourceSpec>> sources() {
+        return declarations.map(Declarations::sources);
     }
 
-    Optional<String> fingerprintOfSources() {
-        return sources.map(all -> Expectation.fingerprintOf(sinks.isEmpty() ? List.of(all) : List.of(all, sinks)));
-    }
-
-    /** A sentence for each change that {@link #declareSources} would make. */
-    List<String> planSources(AdminClient client) {
-        return declare(client, true);
-    }
-
-    /** Fails if {@link #declareSources} would be denied or a source would stop, so that this is known before anything has changed. */
+    /** Fails if the request may not change sources, or an origin says that its source would stop. */
     void checkSources(PlanRequest request, AdminClient client) {
-        boolean areChanged = !planSources(client).isEmpty();
-        if (areChanged || followsPostgres) {
-            client.checkSources(new SourceApi.CheckSources(
-                    sources.filter(_ -> areChanged),
-                    Optional.of(sinks).filter(_ -> areChanged),
-                    definitionsIn(request)));
+        if (!request.declarationEdits().isEmpty()) {
+            client.checkDeclarations(
+                    new SourceApi.CheckDeclarations(request.declarationEdits(), definitionsIn(request)));
+        } else if (sources().orElse(Map.of()).values().stream()
+                .anyMatch(source -> source.postgres().isPresent())) {
+            client.checkFollowedTables(definitionsIn(request));
         }
     }
 
@@ -84,8 +72,7 @@ record ShuntToml(
         try {
             checkSources(request, client);
         } catch (IllegalStateException failure) {
-            if (!(failure.getCause() instanceof SQLException refusal
-                    && SqlState.INSUFFICIENT_PRIVILEGE.code().equals(refusal.getSQLState()))) {
+            if (!FolderDeclarations.hasState(failure, SqlState.INSUFFICIENT_PRIVILEGE)) {
                 throw failure;
             }
         }
@@ -98,18 +85,6 @@ record ShuntToml(
                         .flatMap(edit -> edit.sqlAfter().map(sql -> new SourceFile(edit.name(), sql + "\n;")).stream())
                         .toList())
                 .orElse(request.sources());
-    }
-
-    /** Asks first, as only a change needs the right to make one. */
-    List<String> declareSources(AdminClient client) {
-        return planSources(client).isEmpty() ? List.of() : declare(client, false);
-    }
-
-    private List<String> declare(AdminClient client, boolean dryRun) {
-        return sources.isEmpty()
-                ? List.of()
-                : client.declareSources(new SourceApi.DeclareSources(sources.get(), Optional.of(sinks), dryRun))
-                        .changes();
     }
 
     /** Loaded only if there is a file, as start-up is most of a command's time. */
@@ -128,10 +103,7 @@ record ShuntToml(
                 Map<String, SinkSpec> sinks = takeAll("sink", settings, SinkSpec.class);
                 return new ShuntToml(
                         MAPPER.treeToValue(settings, BudgetFile.class).budget(),
-                        Optional.of(sources),
-                        sinks,
-                        sources.values().stream()
-                                .anyMatch(source -> source.postgres().isPresent()));
+                        Optional.of(new Declarations(sources, sinks)));
             } catch (JsonProcessingException e) {
                 JsonLocation place = e.getLocation();
                 throw new IOException(

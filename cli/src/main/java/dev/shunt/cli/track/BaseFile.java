@@ -1,8 +1,11 @@
 package dev.shunt.cli.track;
 
+import dev.shunt.admin.Declarations;
+import dev.shunt.admin.Expectation;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.PlainJson;
 import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.value.Lists;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.channels.FileChannel;
@@ -12,6 +15,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
@@ -24,16 +28,54 @@ public record BaseFile(Path path) {
     /**
      * @param files the folder's own text as far as it has been applied. Empty until the first apply has succeeded
      * @param pending migrations that the folder started, and whose end it has not seen, oldest first
-     * @param feeds a fingerprint of the sources in shunt.toml, as they were last declared
+     * @param feeds in a base that {@code b213ac10} or an earlier release wrote, one fingerprint of all of shunt.toml's declarations
+     * @param declarations those of shunt.toml, as far as they have been applied
      */
-    public record Contents(List<SourceFile> files, List<Pending> pending, Optional<String> feeds) {
+    public record Contents(
+            List<SourceFile> files,
+            List<Pending> pending,
+            Optional<String> feeds,
+            Optional<List<Declared>> declarations) {
         public static Contents of(List<SourceFile> files) {
-            return new Contents(files, List.of(), Optional.empty());
+            return new Contents(files, List.of(), Optional.empty(), Optional.empty());
+        }
+
+        /** Empty if it has only {@code feeds}. */
+        public Optional<List<Declared>> knownDeclarations() {
+            return feeds.isPresent() ? Optional.empty() : Optional.of(declarations.orElse(List.of()));
+        }
+
+        Contents with(List<SourceFile> nowFiles, List<Pending> nowPending) {
+            return new Contents(nowFiles, nowPending, feeds, declarations);
+        }
+
+        Contents declaring(List<Declared> edits) {
+            return edits.isEmpty()
+                    ? this
+                    : knowing(Declared.byLabel(Lists.concatenate(declarations.orElse(List.of()), edits)));
+        }
+
+        /** Replaces {@code feeds}, if that is the fingerprint of these. */
+        Contents recognizing(Declarations all) {
+            return feeds.filter(known -> known.equals(Expectation.fingerprintOf(
+                            all.sinks().isEmpty() ? List.of(all.sources()) : List.of(all.sources(), all.sinks()))))
+                    .map(_ -> knowing(all.fingerprints()))
+                    .orElse(this);
+        }
+
+        private Contents knowing(Map<String, String> fingerprints) {
+            return new Contents(
+                    files, pending, Optional.empty(), Optional.of(Declared.between(Map.of(), fingerprints)));
         }
     }
 
     /** @param token that of its request, for as long as no reply has told the migration's number */
-    public record Pending(long migration, List<DefinitionEdit> edits, Optional<String> token) {}
+    public record Pending(
+            long migration, List<DefinitionEdit> edits, Optional<String> token, Optional<List<Declared>> declarations) {
+        Pending numbered(long number) {
+            return new Pending(number, edits, Optional.empty(), declarations);
+        }
+    }
 
     /** {@code file} is the graph's name if that is a single file, as a folder may hold several such graphs. */
     public static BaseFile of(Path folder, Optional<String> file, String graphId) {

@@ -1,5 +1,6 @@
 package dev.shunt.cli.track;
 
+import dev.shunt.admin.Declarations;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -37,14 +38,19 @@ public record Tracker(BaseFile file, AdminClient client) {
     }
 
     /** The base, with what has become of its pending migrations. */
-    public Contents settle() {
-        return file.update(base -> base.pending().isEmpty() ? base : settleByHistory(base));
+    public Contents settle(Declarations inFolder) {
+        return file.update(stored -> {
+            Contents base = stored.recognizing(inFolder).recognizing(Declarations.NONE);
+            return base.pending().isEmpty() ? base : settleByHistory(base);
+        });
     }
 
     /** Planning can take seconds, and the migration begins whether or not its command is still there. */
-    public void sending(String token, List<DefinitionEdit> edits) {
-        if (file.exists() && !edits.isEmpty()) {
-            replace(_ -> false, Stream.of(new Pending(NO_MIGRATION, edits, Optional.of(token))));
+    public void sending(String token, List<DefinitionEdit> edits, List<Declared> declarations) {
+        if (file.exists() && !(edits.isEmpty() && declarations.isEmpty())) {
+            replace(
+                    _ -> false,
+                    Stream.of(new Pending(NO_MIGRATION, edits, Optional.of(token), Optional.of(declarations))));
         }
     }
 
@@ -55,10 +61,10 @@ public record Tracker(BaseFile file, AdminClient client) {
         }
     }
 
-    public void began(long migration, String token, List<DefinitionEdit> edits) {
+    public void began(long migration, String token, List<DefinitionEdit> edits, List<Declared> declarations) {
         replace(
                 other -> other.migration() == migration || other.token().equals(Optional.of(token)),
-                Stream.of(new Pending(migration, edits, Optional.empty())));
+                Stream.of(new Pending(migration, edits, Optional.empty(), Optional.of(declarations))));
     }
 
     public void ended(MigrationReport outcome) {
@@ -69,22 +75,20 @@ public record Tracker(BaseFile file, AdminClient client) {
     }
 
     /** For edits that the cluster had nothing to do for. */
-    public void foundLive(List<DefinitionEdit> edits) {
+    public void foundLive(List<DefinitionEdit> edits, List<Declared> declarations) {
         if (!edits.isEmpty()) {
-            file.update(base -> new Contents(withThoseLive(base.files(), edits), base.pending(), base.feeds()));
+            file.update(base -> base.with(withThoseLive(base.files(), edits), base.pending()));
+        }
+        if (!declarations.isEmpty()) {
+            file.update(base -> base.declaring(declarations));
         }
     }
 
-    public void declared(String feeds) {
-        file.update(base -> new Contents(base.files(), base.pending(), Optional.of(feeds)));
-    }
-
     private void replace(Predicate<Pending> old, Stream<Pending> added) {
-        file.update(base -> new Contents(
+        file.update(base -> base.with(
                 base.files(),
                 Stream.concat(base.pending().stream().filter(old.negate()), added)
-                        .toList(),
-                base.feeds()));
+                        .toList()));
     }
 
     private Contents settleByHistory(Contents base) {
@@ -94,26 +98,28 @@ public record Tracker(BaseFile file, AdminClient client) {
                 .filter(pending ->
                         pending.migration() != NO_MIGRATION || !base.files().isEmpty())
                 .toList();
-        return settle(
-                new Contents(base.files(), numbered, base.feeds()),
-                client.history().migrations());
+        return settle(base.with(base.files(), numbered), client.history().migrations());
     }
 
     /** A request that the cluster does not know is settled as a forgotten migration is, by what is live. */
     private Pending numbered(Pending pending) {
         return pending.token()
                 .flatMap(client::migrationOf)
-                .map(migration -> new Pending(migration.id(), pending.edits(), Optional.<String>empty()))
+                .map(migration -> pending.numbered(migration.id()))
                 .orElse(pending);
     }
 
     private Contents settle(Contents base, List<MigrationReport> history) {
         List<SourceFile> files = base.files();
         var unfinished = new ArrayList<Pending>();
+        var declared = new ArrayList<Declared>();
         for (Pending pending : base.pending()) {
             Optional<MigrationReport> report = history.stream()
                     .filter(each -> each.id() == pending.migration())
                     .findFirst();
+            if (report.filter(ended -> ended.phase() == Phase.DONE).isPresent()) {
+                pending.declarations().ifPresent(declared::addAll);
+            }
             if (report.isEmpty()
                     || (report.get().phase() == Phase.DONE
                             && report.get().tables().isEmpty())) {
@@ -124,7 +130,7 @@ public record Tracker(BaseFile file, AdminClient client) {
                 unfinished.add(pending);
             }
         }
-        return new Contents(files, unfinished, base.feeds());
+        return base.with(files, unfinished).declaring(declared);
     }
 
     /**

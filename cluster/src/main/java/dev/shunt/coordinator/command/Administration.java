@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.command;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MembershipApi;
 import dev.shunt.admin.MigrationApi;
@@ -21,11 +22,9 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.Answer;
-import dev.shunt.value.Lists;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -175,28 +174,25 @@ public final class Administration {
                         && Stream.of(budget.windowMillis(), budget.diskBytes(), budget.memoryBytes())
                                 .allMatch(limit -> limit.orElse(0L) >= 0),
                 "a duration or a size is negative");
+        Requests.require(
+                request.declarationEdits().stream()
+                                .map(DeclarationEdit::label)
+                                .distinct()
+                                .count()
+                        == request.declarationEdits().size(),
+                "a source or a sink is declared twice");
         return request;
     }
 
-    private SourceApi.SourceChanges declare(SourceApi.DeclareSources request, boolean dryRun) {
-        List<String> ofSources = term.sources()
-                .declare(new SourceApi.DeclareSources(request.sources(), dryRun))
-                .changes();
-        List<String> ofSinks = request.sinks()
-                .map(wanted -> new SinkDeclarations(term).declare(wanted, dryRun))
-                .orElse(List.of());
-        return new SourceApi.SourceChanges(Lists.concatenate(ofSources, ofSinks));
-    }
-
     private void serveSources() {
-        var sinks = new SinkDeclarations(term);
-        serveInBackground(SourceApi.RESET_SINK, request -> sinks.reset(request.name()));
-        serveInBackground(SourceApi.PLAN_SOURCES, request -> declare(request, true));
-        serveInBackground(SourceApi.DECLARE_SOURCES, request -> declare(request, request.dryRun()));
-        serveInBackground(SourceApi.CHECK_SOURCES, request -> {
-            sinks.check(request);
-            return term.sources().check(request);
-        });
+        var declarations = new DeclarationCommands(term);
+        serveInBackground(SourceApi.MERGE_DECLARATIONS, declarations::merge);
+        serveInBackground(SourceApi.CHECK_DECLARATIONS, declarations::check);
+        serveInBackground(SourceApi.RESET_SINK, request -> declarations.resetSink(request.name()));
+        serveInBackground(SourceApi.PLAN_SOURCES, request -> declarations.declareAtLevelFour(request, true));
+        serveInBackground(
+                SourceApi.DECLARE_SOURCES, request -> declarations.declareAtLevelFour(request, request.dryRun()));
+        serveInBackground(SourceApi.CHECK_SOURCES, request -> term.sources().check(request));
         serveInBackground(
                 SourceApi.CHECK_FOLLOWED_TABLES,
                 request -> term.sources().check(new SourceApi.CheckSources(Optional.empty(), request.definitions())));

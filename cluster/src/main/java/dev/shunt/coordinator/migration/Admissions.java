@@ -286,7 +286,7 @@ public final class Admissions {
             long nowMillis) {
         PlannedChange planned;
         try {
-            planned = requests.plan(journal, request, nowMillis);
+            planned = new DeclarationPlanning(term).addTo(requests.plan(journal, request, nowMillis), journal, request);
             LOG.debug("planned in {} ms", term.loop().wallMillis() - nowMillis);
         } catch (SqlException badInput) {
             return CompletableFuture.completedFuture(refused(Problem.Kind.BAD_INPUT, badInput.getMessage()));
@@ -478,17 +478,19 @@ public final class Admissions {
                         ? CompletableFuture.completedFuture(Optional.<Migration>empty())
                         : rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
                                 .thenApply(ruling -> Optional.of(old.carriedOutBy(
-                                        fills.withFills(plan, journal.live().catalog()),
-                                        PlannedChange.claimOf(plan, journal.live(), old.edits())
+                                        PlannedChange.listing(
+                                                old.declarationEdits(),
+                                                fills.withFills(
+                                                        plan, journal.live().catalog())),
+                                        PlannedChange.claimOf(plan, journal.live(), old.edits(), old.declarationEdits())
                                                 .footprint(),
                                         ruling.whateverTheEstimate().forecast))));
     }
 
     private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {
         SetAsides setAside = term.ledger().setAside();
-        Plan plan = FallbackPlanner.plan(
+        return FallbackPlanner.plan(
                 planner, journal.live(), sources, each -> setAside.plan(each, journal, sources, options));
-        return new SinkEffects(term.ledger().sinks(), journal.live(), plan).checked();
     }
 
     /** Present if letting every view go stale gives another plan, and that one would be admitted. */

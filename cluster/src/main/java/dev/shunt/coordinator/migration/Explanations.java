@@ -60,7 +60,8 @@ public final class Explanations {
         PlanReply reply = admission.reply(journal);
         return admission instanceof Admission.Admitted admitted
                 ? reply.withSinks(new SinkEffects(
-                                term.ledger().sinks(),
+                                new DeclarationPlanning(term)
+                                        .sinksLeftAloneBy(admitted.planned().declarations()),
                                 journal.live(),
                                 admitted.planned().plan())
                         .describe(admitted.forecast().estimate()))

@@ -29,6 +29,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Answers {@code apply}: finds the request's migration if it has one, and otherwise begins it, queues it or refuses it. */
 public final class MigrationIntake {
@@ -322,13 +323,15 @@ public final class MigrationIntake {
     }
 
     private static String fingerprintOf(ApplyRequest request) {
-        return Expectation.fingerprintOf(List.of(
+        List<Object> definitions = List.of(
                 request.plan().sources().stream()
                         .sorted(Comparator.comparing(SourceFile::path))
                         .toList(),
                 request.plan().options().rebuilt().isPresent()
                         ? request.plan().options().rebuilt().get()
-                        : request.plan().edits().map(Edits::definitions).orElse(List.of())));
+                        : request.plan().edits().map(Edits::definitions).orElse(List.of()));
+        return Expectation.fingerprintOf(Stream.concat(definitions.stream(), request.plan().declarations().stream())
+                .toList());
     }
 
     private static CompletableFuture<Optional<ApplyReply>> answer(ApplyReply reply) {

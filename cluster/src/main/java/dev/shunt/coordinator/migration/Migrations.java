@@ -8,6 +8,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.ClusterState;
@@ -203,7 +204,14 @@ public final class Migrations {
     }
 
     private Step swap(long migration, Swaps.Finding.Valid merge) {
-        return new Step.Swap(migration, term.loop().wallMillis(), merge.text());
+        List<SourceOffset> sources = term.sources()
+                .prepareSwap(
+                        term.state().journal().running(migration).orElseThrow().declarationEdits());
+        return new Step.Swap(
+                migration,
+                term.loop().wallMillis(),
+                merge.text(),
+                Optional.of(sources).filter(all -> !all.isEmpty()));
     }
 
     MigrationReport report(long migration) {

@@ -68,13 +68,14 @@ final class RequestPlanner {
         }
         return new PlannedChange(
                 plan,
-                PlannedChange.claimOf(plan, live, edits),
+                PlannedChange.claimOf(plan, live, edits, List.of()),
                 requested,
                 edits,
                 edits.isEmpty() ? List.of() : merge.undone(),
                 merge.kept(),
                 List.of(),
-                false);
+                false,
+                List.of());
     }
 
     private static void requireRoomToParse(PlanRequest request, GraphVersion live) {

@@ -31,7 +31,7 @@ final class Retractions {
                 .flatMap(other -> other.edits().stream()
                         .filter(edit -> !edited.contains(edit.name()))
                         .filter(takenBackBy(request, planned, other))
-                        .map(edit -> inWords(other, edit)))
+                        .map(edit -> inWords(other, edit.name())))
                 .findFirst();
     }
 
@@ -60,14 +60,14 @@ final class Retractions {
                                 ? !folder.sqlOf(edit.name()).equals(edit.sqlAfter())
                                 : !edited.contains(edit.name())
                                         && folder.sqlOf(edit.name()).equals(edit.sqlBefore()))
-                        .map(edit -> inWords(other, edit)))
+                        .map(edit -> inWords(other, edit.name())))
                 .findFirst();
     }
 
-    private static String inWords(Unfinished other, DefinitionEdit edit) {
+    static String inWords(Unfinished other, String name) {
         return ("Migration %d by %s is running or queued, and will change %s to something else."
                         + " Nothing was changed. Stop it with shunt cancel %1$d, or wait for it, and apply again.")
-                .formatted(other.id(), other.submission().author(), edit.name());
+                .formatted(other.id(), other.submission().author(), name);
     }
 
     private static Predicate<DefinitionEdit> takenBackBy(

@@ -1,8 +1,10 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.MigrationApi.Undo;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.MigrationHistory.Ended;
@@ -22,6 +24,19 @@ public final class Reversals {
 
     /** Without a number, they lead back to the version before the live one. */
     public static Undo of(Journal journal, Optional<Long> migration) {
+        Optional<MigrationReport> declaredOnly = migration
+                .map(id -> journal.history().find(id).map(Ended::report))
+                .orElseGet(
+                        () -> LaterEdits.since(0, journal).reversed().stream().findFirst())
+                .filter(report -> report.phase() == Phase.DONE
+                        && !report.tables().isEmpty()
+                        && report.tables().stream().allMatch(DeclarationEdit::isLineOfOne));
+        if (declaredOnly.isPresent()) {
+            return Undo.refused(
+                    ("Migration %d changed only sources or sinks, which a revert leaves as they are. Nothing was changed."
+                                    + " Apply the earlier shunt.toml, or give the number of another migration.")
+                            .formatted(declaredOnly.get().id()));
+        }
         return unlessItReopensARestore(
                 migration.map(id -> ofMigration(journal, id)).orElseGet(() -> ofLastSwap(journal)));
     }

@@ -2,37 +2,66 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.SinkSpec;
 import dev.shunt.change.Estimate;
-import dev.shunt.dataflow.Store;
-import dev.shunt.ledger.DeclaredSink;
+import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.SinkFit;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Refusal;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
-/** What a plan does to the sinks. */
-record SinkEffects(Map<String, DeclaredSink> sinks, GraphVersion live, Plan plan) {
-    /** @throws Refusal if it takes away a sink's view, changelog or key */
-    Plan checked() {
-        sinks.forEach((name, sink) -> {
-            String view = sink.spec().view();
-            Optional<String> misfit = misfit(sink.spec(), plan.next());
-            if (misfit.isPresent() && misfit(sink.spec(), live).isEmpty()) {
-                throw new Refusal(
-                        "The sink %s writes %s, and after this change %s. Remove the sink from shunt.toml, and apply that first."
-                                .formatted(name, view, misfit.get()));
+/** What a plan does to the sinks that are live. */
+public record SinkEffects(Map<String, SinkSpec> sinks, GraphVersion live, Plan plan) {
+    /** For a migration that has begun. Its plan knows nothing of the views that others have made live since. */
+    public static SinkEffects of(RunningMigration running, Map<String, SinkSpec> sinks, GraphVersion live) {
+        var reached = new TreeMap<>(sinks);
+        reached.values()
+                .removeIf(sink -> !running.migration().footprint().changed().contains(sink.view()));
+        return new SinkEffects(reached, live, running.plan());
+    }
+
+    /**
+     * @param after the sinks that there are to be after the swap
+     * @throws SqlException if a new or changed one could not run then
+     * @throws Refusal if the plan would stop one that stays
+     */
+    public void check(Map<String, SinkSpec> after) {
+        var staying = new TreeMap<String, SinkSpec>();
+        after.forEach((name, spec) -> {
+            if (spec.equals(sinks.get(name))) {
+                staying.put(name, spec);
+                return;
             }
+            SinkFit.misfit(spec, plan.next()).or(() -> sharedTopic(name, after)).ifPresent(why -> {
+                throw new SqlException(SqlState.INVALID_PARAMETER_VALUE, "sink %s: %s".formatted(name, why));
+            });
         });
-        return plan;
+        new SinkEffects(staying, live, plan).obstacle().ifPresent(why -> {
+            throw new Refusal("The " + why + ". Change or remove the sink in shunt.toml too.");
+        });
+    }
+
+    /** Present if the plan takes away a sink's view, changelog or key. The words complete "the ...". */
+    public Optional<String> obstacle() {
+        return sinks.entrySet().stream()
+                .filter(sink -> SinkFit.misfit(sink.getValue(), live).isEmpty())
+                .flatMap(sink -> SinkFit.misfit(sink.getValue(), plan.next())
+                        .map(why -> "sink %s writes %s, and after this change %s"
+                                .formatted(sink.getKey(), sink.getValue().view(), why))
+                        .stream())
+                .findFirst();
     }
 
     /** A sentence for each sink that it reaches. */
     List<String> describe(Estimate estimate) {
         var sentences = new ArrayList<String>();
-        sinks.forEach((name, sink) -> outputOf(sink.spec(), plan.next())
+        sinks.forEach((name, sink) -> SinkFit.outputOf(sink, plan.next())
                 .filter(output -> !live.dataflow().storesById().containsKey(output.id()))
                 .ifPresent(output -> sentences.add(String.format(
                         Locale.ROOT,
@@ -48,15 +77,13 @@ record SinkEffects(Map<String, DeclaredSink> sinks, GraphVersion live, Plan plan
         return sentences;
     }
 
-    private static Optional<String> misfit(SinkSpec sink, GraphVersion version) {
-        return outputOf(sink, version)
-                .map(output -> sink.misfitWith(output.fields()))
-                .orElse(Optional.of("there is no such view with a changelog"));
-    }
-
-    private static Optional<Store.Output> outputOf(SinkSpec sink, GraphVersion version) {
-        return version.dataflow().outputs().stream()
-                .filter(output -> output.view().equals(sink.view()))
-                .findAny();
+    private static Optional<String> sharedTopic(String name, Map<String, SinkSpec> all) {
+        SinkSpec.Topic own = all.get(name).kafka();
+        return all.entrySet().stream()
+                .filter(other -> !other.getKey().equals(name)
+                        && other.getValue().kafka().brokers().equals(own.brokers())
+                        && other.getValue().kafka().topic().equals(own.topic()))
+                .findFirst()
+                .map(_ -> "another sink writes the topic " + own.topic());
     }
 }

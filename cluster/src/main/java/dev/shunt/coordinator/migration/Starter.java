@@ -118,7 +118,8 @@ public final class Starter {
                 nowMillis,
                 request.options(),
                 Optional.of(planned.unrehearsed()).filter(views -> !views.isEmpty()),
-                planned.awaitsRehearsal());
+                planned.awaitsRehearsal(),
+                Optional.of(planned.declarations()).filter(edits -> !edits.isEmpty()));
         return new Step.BeginMigration(migration, journal.firstFreeNumber());
     }
 

@@ -61,6 +61,10 @@ final class Swaps {
 
     /** For a migration that is ready to swap. Empty until the check, which this begins, has ended. */
     Optional<Finding> check(RunningMigration ready, Journal journal) {
+        Optional<String> stopsASink = new DeclarationPlanning(term).obstacleTo(ready, journal);
+        if (stopsASink.isPresent()) {
+            return Optional.of(new Finding.Invalid(stopsASink.get()));
+        }
         Question question = questionOf(ready, journal);
         // The way back from a rebuild edits nothing, and nothing may stop it.
         if (!ready.isUndoing() && findings.containsKey(question)) {

@@ -69,7 +69,7 @@ final class WarmUp {
                 // The earlier views have more below them.
                 String view = views.get(edit * views.size() / 2 / EDITS);
                 Plan plan = PlanningAllowance.OF_THIS_PROCESS.plan(live, Set.of(view), () -> edits.filtering(view));
-                PlannedChange.claimOf(plan, live, List.of());
+                PlannedChange.claimOf(plan, live, List.of(), List.of());
                 Codec.decodeCompressed(Codec.encodeCompressed(plan), Plan.class);
                 estimate.apply(journal, plan).join();
             }

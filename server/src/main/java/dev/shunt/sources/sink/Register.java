@@ -9,11 +9,13 @@ import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Write;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.locks.LockSupport;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -29,7 +31,20 @@ public final class Register {
         Entry next(Optional<SourceRecord> changed) {
             return new Entry(name, version + 1, changed);
         }
+
+        SourceOffset asSourceOffset() {
+            return new SourceOffset(name, version, record.map(Json::write).orElse(""));
+        }
     }
+
+    private record Reservation(long revision, long atNanos) {}
+
+    /** In case the swap never comes. */
+    private static final Duration RESERVED_FOR = Duration.ofSeconds(1);
+
+    private static final Duration POLL = Duration.ofMillis(5);
+
+    private final Map<String, Reservation> reservations = new ConcurrentHashMap<>();
 
     private final Database database;
     private final Supplier<List<SourceOffset>> sourceOffsets;
@@ -97,11 +112,32 @@ public final class Register {
 
     /** Empty, with nothing written, if the entry is not the next one or a table has been redefined. */
     Optional<CommitPoint> write(Entry entry, Function<SourceOffset, Outcome> commit) {
-        var sourceOffset = new SourceOffset(
-                entry.name, entry.version, entry.record.map(Json::write).orElse(""));
+        SourceOffset sourceOffset = entry.asSourceOffset();
+        while (isReserved(entry.name) && !Thread.currentThread().isInterrupted()) {
+            LockSupport.parkNanos(POLL.toNanos());
+        }
         return inTurn(entry.name, () -> commit.apply(sourceOffset)) instanceof Outcome.Committed(CommitPoint point)
                 ? Optional.of(point)
                 : Optional.empty();
+    }
+
+    /** Gives the next source offset, for a swap to commit. Other writes wait for that. Does not block. */
+    public SourceOffset reserve(String name, UnaryOperator<Optional<SourceRecord>> change) {
+        Entry entry = read(name);
+        Entry next = entry.next(change.apply(entry.record));
+        reservations.put(
+                name, new Reservation(next.record.map(SourceRecord::revision).orElse(0L), System.nanoTime()));
+        return next.asSourceOffset();
+    }
+
+    private boolean isReserved(String name) {
+        Reservation last = reservations.get(name);
+        return last != null
+                && System.nanoTime() - last.atNanos < RESERVED_FOR.toNanos()
+                && read(name)
+                        .record
+                        .filter(record -> record.revision() < last.revision)
+                        .isPresent();
     }
 
     private Outcome commitAlone(SourceOffset sourceOffset) {

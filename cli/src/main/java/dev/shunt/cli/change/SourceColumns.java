@@ -6,7 +6,6 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.TableChange;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.client.AdminClient;
-import dev.shunt.client.Unreachable;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -14,26 +13,14 @@ import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.locks.LockSupport;
 
-/** What {@code apply} does for the sources once the new graph is live. */
-final class SourceFollowUp {
+/** A column that has been added to a source's table is not fresh until the source has brought its values. */
+final class SourceColumns {
     private static final Duration POLL = Duration.ofMillis(50);
 
-    private SourceFollowUp() {}
+    private SourceColumns() {}
 
-    static void run(MigrationReport migration, ShuntToml settings, AdminClient client, ClusterOptions cluster) {
-        try {
-            awaitAlteredTables(migration, client, cluster);
-            settings.declareSources(client).forEach(cluster::say);
-        } catch (RuntimeException failure) {
-            // Any other exit would say that nothing has changed.
-            throw new Unreachable(
-                    "The new graph is live, but its sources may not be as declared: %s%nRun the same command again."
-                            .formatted(failure.getMessage()));
-        }
-    }
-
-    /** A column that has been added to a source's table is not fresh until the source has brought its values. */
-    private static void awaitAlteredTables(MigrationReport migration, AdminClient client, ClusterOptions cluster) {
+    /** For a migration that has gone live. */
+    static void await(MigrationReport migration, AdminClient client, ClusterOptions cluster) {
         List<String> altered = migration.tables().stream()
                 .filter(change -> change.action() == TableChange.Action.ALTER)
                 // What reads anything but a source is a view, which is not worth a call.
