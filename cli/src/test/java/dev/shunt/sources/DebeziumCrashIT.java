@@ -72,7 +72,7 @@ class DebeziumCrashIT {
                         eventually(() -> assertThat(seen.get())
                                 .as(() -> rig.status("bank").toString())
                                 .isGreaterThan(before + 100));
-                        connect.kill();
+                        connect.killKeepingOffsets();
                         if (kill % 2 == 1) {
                             rig.declare(Map.of());
                             rig.declare(source);

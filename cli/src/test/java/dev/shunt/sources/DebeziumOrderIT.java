@@ -705,6 +705,7 @@ class DebeziumOrderIT {
         follow("a", "b");
         awaitRows("a 0 new", "a 1 new", "b 1 old");
 
+        rig.await("source", State.STREAMING, "");
         redefine("a", "v TEXT, w TEXT");
 
         assertThat(rig.query("SELECT w FROM a_" + name)).containsExactly(List.of("new"), List.of("new"));
@@ -729,6 +730,37 @@ class DebeziumOrderIT {
         followAfterASnapshot();
         produce(name, 0, null, ALTER_B.formatted("MODIFY price DECIMAL(9, 2)"));
         rig.await("source", State.STOPPED, "column v was dropped, replaced, given another type, computed anew");
+    }
+
+    @Test
+    void anInsertionFromBeforeASnapshotThatIsSentAfterItDoesNotDoubleARowWithoutAKey() throws Exception {
+        broker.createTopic(topic("k"), 1);
+        beginSnapshot(1);
+        counts.put("k", 1);
+        send("k", 0, null, snapshotRow(7, "last").replace("\"ts_ms\":-1", "\"ts_ms\":20000"));
+        announceCounts(clock);
+        send("k", 0, null, logged(1, 1, 1, "c", 7, "old"));
+        end(1, "k", 1);
+        follow("k");
+        rig.await("source", State.STOPPED, "which has one just like it");
+        assertThat(rows()).isEmpty();
+    }
+
+    @Test
+    void aRunThatEndsWithinAReadingOfTheCatalogLosesNoPartOfIt() throws Exception {
+        visible = "1:1:";
+        followAfterASnapshot();
+        logMessage(clock, "{\"rank\":2,\"facts\":{\"public.unfollowed\":{}}}");
+        end(1);
+        rig.declare(Map.of());
+        follow("a", "b");
+        eventually(() -> assertThat(rig.status("source").lag()).contains(0L));
+        rig.declare(Map.of());
+        logMessage(clock, "{\"rank\":2,\"previous\":1,\"visible\":\"9:9:\",\"tables\":1}");
+        change(2, 1, "b", 0, "u", 1, "x");
+        end(2, "b", 1);
+        follow("a", "b");
+        awaitRows("a 1 old", "b 1 x");
     }
 
     private double lagAfter(ThrowingCallable heartbeat) {

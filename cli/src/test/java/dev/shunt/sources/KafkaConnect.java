@@ -8,6 +8,8 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.postgres.HeartbeatQuery;
 import dev.shunt.testing.Ports;
 import java.io.IOException;
+import java.io.ObjectInputStream;
+import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -147,6 +149,34 @@ final class KafkaConnect implements AutoCloseable {
     /** As a crash would. Its connectors will send again all that came after the offsets that were last saved. */
     void kill() {
         process.destroyForcibly().onExit().join();
+    }
+
+    /**
+     * As {@link #kill}, but not in the moment in which it has emptied its file of offsets to write that anew. Its connectors would take
+     * another snapshot then, at which a source may rightly stop.
+     */
+    void killKeepingOffsets() {
+        eventually(() -> {
+            signal("STOP");
+            try (var offsets = new ObjectInputStream(Files.newInputStream(folder.resolve("offsets")))) {
+                var _ = offsets.readObject();
+            } catch (IOException | ClassNotFoundException e) {
+                signal("CONT");
+                throw new AssertionError(e);
+            }
+        });
+        kill();
+    }
+
+    private void signal(String name) {
+        try {
+            new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
+                    .start()
+                    .onExit()
+                    .join();
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     /** After {@link #kill}, with the connectors that it had. */

@@ -57,6 +57,8 @@ class KafkaSourceIT {
             CREATE TABLE spreading (id INT PRIMARY KEY);
             CREATE TABLE backlog (id INT PRIMARY KEY);
             CREATE TABLE noted (id INT PRIMARY KEY, views INT, note TEXT);
+            CREATE TABLE sparse (id INT PRIMARY KEY, remark VARCHAR(5));
+            CREATE TABLE scans (id INT PRIMARY KEY /* scans */);
             """;
 
     @TempDir
@@ -224,7 +226,36 @@ class KafkaSourceIT {
         edit("rate NUMERIC(10, 2)", "rate NUMERIC(12, 4)");
         rig.await("source", State.STOPPED, "rounded off their rate");
         rig.admin.resetSource("source");
+        rig.await("source", State.STOPPED, "row (1) of rounding: it is no longer in the topic");
+        follow("rounding", Format.JSON, Optional.of("rejects"));
         rig.awaitRows("SELECT rate FROM rounding ORDER BY id", "1.2300", "2.3456");
+        rig.awaitRows("SELECT place FROM rejects WHERE place LIKE '% of rounding'", "row (1) of rounding");
+        rig.query("DELETE FROM rejects WHERE place LIKE '% of rounding' RETURNING place");
+    }
+
+    @Test
+    void aStopAtTheFirstRecordThatHasAFieldLosesNoneBeforeIt() throws Exception {
+        broker.createTopic("sparse", 1);
+        send("sparse", null, "{\"id\": 1}");
+        send("sparse", null, "{\"id\": 2, \"remark\": \"too long\"}");
+        follow("sparse", Format.JSON, Optional.empty());
+        rig.await("source", State.STOPPED, "column remark");
+        edit("remark VARCHAR(5)", "remark TEXT");
+        rig.awaitRows("SELECT id FROM sparse ORDER BY id", "1", "2");
+    }
+
+    @Test
+    void aNewColumnDeletesNoRowThatACompactedTopicHasLost() throws Exception {
+        broker.createTopic("scans", 1);
+        send("scans", "1", "{\"id\": 1, \"truck\": 7}");
+        send("scans", "2", "{\"id\": 2, \"truck\": 7}");
+        follow("scans", Format.JSON, Optional.empty());
+        rig.await("source", State.STREAMING, "");
+        broker.deleteRecordsBefore("scans", 1);
+        broker.configure("scans", Map.of("cleanup.policy", "compact"));
+        edit("/* scans */", ", truck INT");
+        rig.await("source", State.STOPPED, "truck");
+        rig.awaitRows("SELECT id FROM scans ORDER BY id", "1", "2");
     }
 
     @Test
@@ -288,6 +319,10 @@ class KafkaSourceIT {
             var _ = producer.send(new ProducerRecord<>("compacted", "3", "{\"id\": 3}"));
             assertThat(broker.keys("compacted")).doesNotContain("2");
         });
+        follow("compacted", Format.JSON, Optional.empty());
+        rig.await("source", State.STOPPED, "compaction may have removed deletions");
+        broker.configure("compacted", Map.of("delete.retention.ms", "604800000"));
+        rig.declare(Map.of());
         follow("compacted", Format.JSON, Optional.empty());
         rig.await("source", State.STOPPED, "compaction may have removed deletions");
         rig.admin.resetSource("source");

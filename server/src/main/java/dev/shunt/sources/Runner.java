@@ -240,7 +240,7 @@ final class Runner {
                         database, register, entry, () -> toFill(record.spec()), report -> show(status.of(report)))) {
             connector = Optional.of(watch);
             sink.claim();
-            read(record, sink);
+            sink.savingLosses(() -> read(record, sink));
         } catch (Halt halt) {
             pause.accept(halt);
         } catch (SqlException clusterTrouble) {

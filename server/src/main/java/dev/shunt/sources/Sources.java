@@ -222,7 +222,8 @@ public final class Sources implements SourceHost {
     @Override
     public SourceChanges reset(String name) {
         SourceRecord before = register.update(
-                        name, record -> record.filter(found -> !found.removed()).map(SourceRecord::reset))
+                        name,
+                        record -> record.filter(found -> !found.removed()).map(found -> found.reset(withClock.get())))
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_OBJECT, "there is no source " + name));
         var changes = new ArrayList<String>();
         changes.add(

@@ -171,6 +171,11 @@ final class CatalogWatch extends SchemaWatch {
     }
 
     @Override
+    boolean awaitsTheRest() {
+        return !open.isEmpty();
+    }
+
+    @Override
     Optional<Look> look() {
         return look;
     }
@@ -219,6 +224,8 @@ final class CatalogWatch extends SchemaWatch {
                 take(message, payload.at("/source/lsn").asLong(), record.timestamp());
                 isPastSnapshot |= open.values().stream().anyMatch(facts -> facts.hasNonNull(NEWER));
             }
+        }
+        if (!message.has("facts")) {
             open.clear();
         }
     }

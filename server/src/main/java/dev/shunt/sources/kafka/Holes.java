@@ -54,10 +54,12 @@ final class Holes {
             return;
         } else if (System.currentTimeMillis() - currentAtMillis
                 > cleanup.tombstoneLife().orElseThrow().toMillis()) {
-            throw Halt.stopped(("topic %s, partition %d lacks records after offset %d, and the source is further behind"
-                            + " than delete.retention.ms, so compaction may have removed deletions;"
-                            + " shunt reset-source reads the topic again")
-                    .formatted(partition.topic(), partition.partition(), first));
+            throw Halt.untilReset(
+                    List.of(partition.topic()),
+                    ("topic %s, partition %d lacks records after offset %d, and the source is further behind"
+                                    + " than delete.retention.ms, so compaction may have removed deletions;"
+                                    + " shunt reset-source reads the topic again")
+                            .formatted(partition.topic(), partition.partition(), first));
         }
         // Compaction heeds no record beyond this, where the first open transaction begins.
         long end = consumer.endOffsets(List.of(partition), PATIENCE).get(partition);

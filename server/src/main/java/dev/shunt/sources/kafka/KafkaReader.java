@@ -69,7 +69,7 @@ public final class KafkaReader {
 
     /** For a table that has no position. Its rows may be of records that are gone, or later than those that would be read first. */
     static void requireNoRows(Sink sink, Target target, String topic) {
-        if (!sink.record().wasReset() && sink.holdsRows(target)) {
+        if (!sink.record().wasResetFor(target) && sink.holdsRows(target)) {
             throw Halt.stopped(("table %s already holds rows, and this source has no position in %s for them; delete"
                             + " them, or run shunt reset-source to read the topic over them")
                     .formatted(target.name(), topic));

@@ -176,8 +176,10 @@ final class OriginReader {
             throw new InterruptException(e);
         } catch (OffsetOutOfRangeException e) {
             committer.commitBeforeStopping();
-            throw Halt.stopped("Kafka no longer has the offsets %s, so changes may be lost; %s"
-                    .formatted(e.offsetOutOfRangePartitions(), OriginTable.TAKE_A_SNAPSHOT));
+            throw Halt.untilReset(
+                    sink.record().spec().tables().values(),
+                    "Kafka no longer has the offsets %s, so changes may be lost; %s"
+                            .formatted(e.offsetOutOfRangePartitions(), OriginTable.TAKE_A_SNAPSHOT));
         } catch (Halt halt) {
             if (halt.state() == State.STOPPED) {
                 committer.commitBeforeStopping();

@@ -319,14 +319,14 @@ final class OriginTable {
 
     private void requireNew(Object[] row, Change creation) {
         ConsumerRecord<byte[], byte[]> record = creation.record();
-        if (snapshots.mayHaveRowOf(creation) || holes.mayHideOneBefore(record)) {
-            return;
-        } else if (target.hasRowId()) {
+        if (target.hasRowId()) {
             if (overlap.mayRepeat(creation, target, row)) {
                 throw Halt.stopped(("%s has no key, and the row at %s was inserted during the snapshot, which has one"
                                 + " just like it; while nothing writes to that table, %s")
                         .formatted(target.name(), RowWriter.placeOf(record), TAKE_A_SNAPSHOT));
             }
+        } else if (snapshots.mayHaveRowOf(creation) || holes.mayHideOneBefore(record)) {
+            return;
         } else if (!sink.hasChangedMoreThan(target, row, 0)) {
             unchecked.put(target.onlyKeyOf(row), RowWriter.placeOf(record));
         } else if (sink.hasWritten(target, row)) {

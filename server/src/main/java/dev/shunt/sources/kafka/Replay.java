@@ -8,6 +8,7 @@ import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.value.Lists;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -26,6 +27,7 @@ final class Replay implements AutoCloseable {
     private final RowWriter writer;
     private final Optional<Offsets.Topic> before;
     private final List<String> added;
+    private final List<String> widened;
     private final TopicAdmin.Cleanup cleanup;
     /** By key, why a row could not be written. That stops the source at the end, unless a later record has the whole row. */
     private Optional<ScratchMap> lacking = Optional.empty();
@@ -34,7 +36,7 @@ final class Replay implements AutoCloseable {
 
     /**
      * @param before how far the old rows had got in this very topic
-     * @param added the columns that the old rows were never given, or only rounded
+     * @param added the columns that the old rows were never given
      */
     Replay(
             Sink sink,
@@ -47,9 +49,19 @@ final class Replay implements AutoCloseable {
         this.target = target;
         this.writer = writer;
         this.before = before;
-        this.added = added;
+        widened = sink.widenedColumns(target);
+        this.added = Lists.concatenate(added, widened);
         this.cleanup = cleanup;
         hasGap = before.isEmpty();
+    }
+
+    /**
+     * Whether the topic counts as the whole table. Even a compacted one may have lost the records of rows that are still wanted, so that takes
+     * a reset, or the check of {@link Sink#inheritedRows}.
+     */
+    static boolean deletesTheRest(Sink sink, Target target, TopicAdmin.Cleanup cleanup) {
+        return cleanup.keepsEveryKey()
+                && (sink.record().wasReset() || sink.inheritedRows(target).isPresent());
     }
 
     void beginAt(int partition, long offset) {
@@ -73,7 +85,7 @@ final class Replay implements AutoCloseable {
     void keepRowOf(ConsumerRecord<byte[], byte[]> record) {
         try {
             Object[] key = writer.keyOfRejected(record);
-            if (!sink.hasChangedMoreThan(target, key, cleanup.keepsEveryKey() ? 1 : 0)
+            if (!sink.hasChangedMoreThan(target, key, deletesTheRest(sink, target, cleanup) ? 1 : 0)
                     || (hadLanded(record) && !sink.wasStale(target, key))) {
                 sink.keep(target, () -> key, _ -> true);
             }
@@ -85,6 +97,11 @@ final class Replay implements AutoCloseable {
     /** Later changes may take no value from an old row that may have missed one, until the origin has sent it whole. */
     void finish() {
         lacking.ifPresent(Replay::requireAllMended);
+        if (!deletesTheRest(sink, target, cleanup)
+                && !added.isEmpty()
+                && sink.inheritedRows(target).isEmpty()) {
+            sink.forEachUntouchedRow(target, this::judgeRowWithoutRecord);
+        }
         if (sink.record().wasReset() && !cleanup.keepsEveryKey() && !target.hasRowId()) {
             sink.markOldRowsStale(target, row -> hasGap || sink.wasStale(target, row));
             if (hasGap || sink.hadLostRecords(target)) {
@@ -97,6 +114,24 @@ final class Replay implements AutoCloseable {
     public void close() {
         lacking.ifPresent(ScratchMap::close);
         lacking = Optional.empty();
+    }
+
+    /** An old row whose record is gone lacks its new columns, and may be rounded. So it counts as unreadable. */
+    private void judgeRowWithoutRecord(Object[] row) {
+        List<String> doubtful = added.stream()
+                .filter(column ->
+                        !widened.contains(column) || row[target.columnNames().indexOf(column)] != null)
+                .toList();
+        if (!doubtful.isEmpty()) {
+            sink.reject(
+                    target,
+                    "row %s of %s".formatted(target.describeKeyOf(row), target.name()),
+                    "",
+                    new Unreadable(
+                            ("it is no longer in the topic, so the row may lack its %s, or have that rounded; have the row sent"
+                                            + " again, or undo that edit, or name a table of rejects, which then lists such rows")
+                                    .formatted(String.join(", ", doubtful))));
+        }
     }
 
     private void writeWhole(ConsumerRecord<byte[], byte[]> record, Document value, Effect effect, Object[] key) {

@@ -3,6 +3,7 @@ package dev.shunt.sources.kafka;
 import dev.shunt.sources.postgres.LoggedTable;
 import dev.shunt.sources.sink.TableFacts;
 import dev.shunt.value.Since;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -10,6 +11,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 
 /**
  * Finds what changes the origin's tables and sends no rows, such as DROP TABLE. It reads a topic that tells of the origin's schema,
@@ -44,6 +46,9 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
     private final TopicLanes topic;
     /** It is replaced and never changed, as positions share it. */
     private Map<String, Described> described;
+
+    /** Where the records begin that have been read and count only together with later ones. A later run must read them again. */
+    private final Map<Lane, OffsetAndMetadata> unfinished = new HashMap<>();
 
     private boolean areColumnsChecked;
     private Optional<Watched> state = Optional.empty();
@@ -97,6 +102,11 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
 
     abstract void read(ConsumerRecord<byte[], byte[]> record);
 
+    /** Whether the last records that were read take effect only with one that is yet to come. */
+    boolean awaitsTheRest() {
+        return false;
+    }
+
     Optional<CatalogWatch.Look> look() {
         return Optional.empty();
     }
@@ -115,7 +125,13 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
     final Watched state() {
         if (state.isEmpty()) {
             state = Optional.of(new Watched(
-                    topic.offsets(topic.all().stream().map(Lane::next).toList(), Optional.empty()), described, look()));
+                    topic.offsets(
+                            topic.all().stream()
+                                    .map(lane -> unfinished.getOrDefault(lane, lane.next()))
+                                    .toList(),
+                            Optional.empty()),
+                    described,
+                    look()));
         }
         return state.orElseThrow();
     }
@@ -155,6 +171,11 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
                 lane.head()
                         .filter(record -> record.value() != null && record.timestamp() >= snapshots.sentMillis())
                         .ifPresent(this::read);
+                if (awaitsTheRest()) {
+                    unfinished.putIfAbsent(lane, lane.next());
+                } else {
+                    unfinished.clear();
+                }
                 lane.advance();
                 state = Optional.empty();
             }

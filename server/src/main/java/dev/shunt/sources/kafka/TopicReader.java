@@ -83,8 +83,8 @@ final class TopicReader {
         List<String> widened = start.next().isEmpty() ? List.of() : sink.widenedColumns(target);
         if (!widened.isEmpty() && !cleanup.keepsEveryKey() && hasLostItsBeginning(topic)) {
             throw Halt.stopped(("topic %s no longer has its oldest records, so their rows cannot get back what was"
-                            + " rounded off their %s; run shunt reset-source to keep those as they are, and read"
-                            + " the records that are left")
+                            + " rounded off their %s; have those rows sent again, or name a table of rejects to list them,"
+                            + " and run shunt reset-source")
                     .formatted(topic, String.join(", ", widened)));
         }
         List<String> lacking = Lists.concatenate(added, widened);
@@ -102,8 +102,7 @@ final class TopicReader {
             // Those that stay so are marked again at the end.
             sink.forgetStaleRows(target);
         }
-        // Any other topic may have lost the records of rows that are still wanted.
-        if (cleanup.keepsEveryKey()) {
+        if (Replay.deletesTheRest(sink, target, cleanup)) {
             sink.replace(target);
         } else if (target.hasRowId() && sink.holdsRow(target, row -> !RowIds.isOfARecord(row))) {
             throw Halt.stopped(("%s has no key, and holds rows that cannot be matched with the records of %s, so"
@@ -113,7 +112,7 @@ final class TopicReader {
             sink.overwrite(target);
         }
         var progress = new TopicProgress(spec, sink, target, cleanup, Offsets.Topic.unread(topic, start.id()), holes);
-        progress.replayOver(before, lacking);
+        progress.replayOver(before, added);
         return progress;
     }
 
@@ -247,9 +246,11 @@ final class TopicReader {
         } catch (OffsetOutOfRangeException e) {
             requireSameTopics();
             commit();
-            throw Halt.stopped(("Kafka no longer has the offsets %s, so records may be lost;"
-                            + " shunt reset-source reads what is left")
-                    .formatted(e.offsetOutOfRangePartitions()));
+            throw Halt.untilReset(
+                    e.partitions().stream().map(TopicPartition::topic).toList(),
+                    ("Kafka no longer has the offsets %s, so records may be lost;"
+                                    + " shunt reset-source reads what is left")
+                            .formatted(e.offsetOutOfRangePartitions()));
         }
     }
 
@@ -359,6 +360,8 @@ final class TopicReader {
             // The consumer goes on into a new topic of the same name without a word.
             requireSameTopics();
             topics.values().forEach(TopicProgress::requireAllColumns);
+            // The offsets are past all that has been taken, also if a record that ended the holding has then failed.
+            sink.endTransaction();
             sink.commit(offsets);
             committed = offsets;
         }

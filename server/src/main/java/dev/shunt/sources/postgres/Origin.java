@@ -87,6 +87,20 @@ record Origin(
         return found.getFirst();
     }
 
+    /** The rows here may be all that is left of it, so a table that takes its name later must not replace them unasked. */
+    static void requireNotDropped(Server server, String name, long oid) throws SQLException {
+        if (server.query(
+                        "SELECT 1 FROM pg_class WHERE oid IN (?::oid, to_regclass(?))",
+                        Long.toString(oid),
+                        tableIn(name))
+                .isEmpty()) {
+            throw Halt.untilReset(
+                    List.of(name),
+                    "%s was dropped; once it is there again, shunt reset-source copies the tables again"
+                            .formatted(onServer(name)));
+        }
+    }
+
     static List<String> sentColumns(Server server, String[] published) throws SQLException {
         return server.query(COLUMNS, published[3], published[0]).stream()
                 .filter(column -> column[1].equals("t"))

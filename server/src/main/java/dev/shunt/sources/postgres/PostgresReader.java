@@ -6,6 +6,7 @@ import dev.shunt.sources.sink.ColumnMatcher;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.sources.sink.Target;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -45,7 +46,12 @@ public final class PostgresReader {
             var origins = new ArrayList<Origin>();
             for (Map.Entry<String, String> table :
                     new TreeMap<>(sink.record().spec().tables()).entrySet()) {
-                origins.add(Origin.find(server, table.getValue(), sink.target(table.getKey())));
+                Target target = sink.target(table.getKey());
+                Copy copy = position.copyOf(target);
+                if (copy != null && copy.lsn().isPresent()) {
+                    Origin.requireNotDropped(server, table.getValue(), copy.oid());
+                }
+                origins.add(Origin.find(server, table.getValue(), target));
             }
             requireDistinct(origins);
             position = adopt(origins, position, sink, server);
@@ -127,7 +133,7 @@ public final class PostgresReader {
         var added = new ArrayList<Origin>();
         for (Origin origin : origins) {
             Copy copy = position.copyOf(origin.target());
-            if (copy == null && !sink.record().wasReset() && sink.holdsRows(origin.target())) {
+            if (copy == null && !sink.record().wasResetFor(origin.target()) && sink.holdsRows(origin.target())) {
                 throw Halt.stopped("table %s already holds rows; delete them, or run shunt reset-source to replace them"
                         .formatted(origin.target().name()));
             } else if (copy == null) {
@@ -157,7 +163,7 @@ public final class PostgresReader {
         if (sink.record().inexactColumns().isEmpty()) {
             origin.target().assumeRounded();
         }
-        if (copy.oid() == origin.oid() && copy.gap().isPresent()) {
+        if (copy.gap().isPresent()) {
             return copy;
         } else if (copy.oid() == origin.oid()
                 && !copy.lacksRows()

@@ -87,6 +87,9 @@ final class TableFill implements AutoCloseable {
     /** The keys of the rows that have been given values from ahead of the stream, since the last range was read. */
     private Set<Object> ahead = new HashSet<>();
 
+    /** Until a range has landed, any row may be one that an earlier run gave such values. */
+    private boolean mayAllBeAhead = true;
+
     private boolean isDone;
 
     TableFill(Server server, Sink sink, Origin origin, Fill start) throws SQLException {
@@ -131,6 +134,7 @@ final class TableFill implements AutoCloseable {
         range.rows.values().forEach(Runnable::run);
         sink.endTransaction();
         written = range.reaches;
+        mayAllBeAhead = false;
         isDone = hasReadAll && waiting.isEmpty() && ahead.isEmpty();
         if (isDone) {
             sink.endFill(target);
@@ -194,7 +198,7 @@ final class TableFill implements AutoCloseable {
         }
         // A row that is ahead may have the values of another that took its key later, or be absent.
         Object key = keyOf(() -> oldKey);
-        return (ahead.contains(key) || waiting.stream().anyMatch(range -> range.settles.contains(key)))
+        return (mayAllBeAhead || ahead.contains(key) || waiting.stream().anyMatch(range -> range.settles.contains(key)))
                 && (changesKey || sink.latestRow(target, oldKey).isEmpty());
     }
 

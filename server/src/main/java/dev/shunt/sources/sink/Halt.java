@@ -1,6 +1,8 @@
 package dev.shunt.sources.sink;
 
 import dev.shunt.admin.SourceStatus.State;
+import java.util.Collection;
+import java.util.List;
 
 /** Ends one run of a source, and says what the source is until the next. The message is shown, so it holds no secret. */
 public final class Halt extends RuntimeException {
@@ -8,14 +10,34 @@ public final class Halt extends RuntimeException {
 
     private final State state;
 
+    private final transient List<String> lostOrigins;
+
     private Halt(State state, String message) {
+        this(state, message, List.of());
+    }
+
+    private Halt(State state, String message, List<String> lostOrigins) {
         super(Rejects.clip(message, LONGEST_MESSAGE), null, false, false);
         this.state = state;
+        this.lostOrigins = lostOrigins;
     }
 
     /** The trouble will not pass by itself. */
     public static Halt stopped(String why) {
         return new Halt(State.STOPPED, why);
+    }
+
+    /**
+     * Changes are lost, and a later run might not see that: a topic that went back may have grown again. So this stop is saved.
+     *
+     * @param origins the tables or topics that have lost them, as the declaration names those
+     */
+    public static Halt untilReset(Collection<String> origins, String why) {
+        return new Halt(State.STOPPED, why, List.copyOf(origins));
+    }
+
+    List<String> lostOrigins() {
+        return lostOrigins;
     }
 
     public static Halt retrying(String why) {

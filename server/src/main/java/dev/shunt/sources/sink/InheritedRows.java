@@ -3,12 +3,10 @@ package dev.shunt.sources.sink;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.database.Snapshot;
 import dev.shunt.value.RowCursor;
-import dev.shunt.value.ValueText;
 import java.util.Arrays;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Supplier;
-import java.util.stream.Collectors;
 
 /** Finds the rows of one table of an {@link Inheritance} that a commit would delete or alter, though the origin has not done so. */
 public final class InheritedRows implements AutoCloseable {
@@ -45,7 +43,7 @@ public final class InheritedRows implements AutoCloseable {
         try (RowCursor rows = table.scanAll(before)) {
             for (Object[] row = rows.next(); row != null && !wasTruncated; row = rows.next()) {
                 if (isLost(row, commit) && ++lost <= KEYS_SHOWN) {
-                    keys.add(Rejects.clip(keyOf(row), LONGEST_KEY));
+                    keys.add(Rejects.clip(table.describeKeyOf(row), LONGEST_KEY));
                 }
             }
         }
@@ -59,12 +57,6 @@ public final class InheritedRows implements AutoCloseable {
                         || !Arrays.equals(change.row(), table.encode(row).row()))
                 .filter(change -> changedAtOrigin.get(change.key()) == null)
                 .isPresent();
-    }
-
-    private String keyOf(Object[] row) {
-        return table.keyColumns().stream()
-                .map(column -> ValueText.format(row[column]))
-                .collect(Collectors.joining(", ", "(", ")"));
     }
 
     @Override

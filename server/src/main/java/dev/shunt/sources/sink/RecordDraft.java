@@ -22,6 +22,8 @@ final class RecordDraft {
     Optional<Long> connectorFailedAtMillis;
     Optional<Inheritance> inheritance;
     Optional<Integer> connectorLevel;
+    Optional<Map<String, Integer>> resetTables;
+    Optional<Map<String, String>> losses;
 
     RecordDraft(SourceRecord record) {
         revision = record.revision();
@@ -40,6 +42,8 @@ final class RecordDraft {
         connectorFailedAtMillis = record.connectorFailedAtMillis();
         inheritance = record.inheritance();
         connectorLevel = record.connectorLevel();
+        resetTables = record.resetTables();
+        losses = record.losses();
     }
 
     SourceRecord finish() {
@@ -59,6 +63,8 @@ final class RecordDraft {
                 connectorSettings,
                 connectorFailedAtMillis,
                 inheritance,
-                connectorLevel);
+                connectorLevel,
+                resetTables,
+                losses);
     }
 }

@@ -95,7 +95,23 @@ public final class Sink implements AutoCloseable {
     /** Fences every earlier run. After this, the position is known to be the newest. */
     public void claim() {
         requireNoObjection();
+        record().loss().ifPresent(why -> {
+            throw Halt.stopped(why);
+        });
         write(record(), batch);
+    }
+
+    /** Runs a reader, and saves its stop if that is to last {@link Halt#untilReset}. */
+    public void savingLosses(Runnable reader) {
+        try {
+            reader.run();
+        } catch (Halt halt) {
+            if (!halt.lostOrigins().isEmpty() && record().position().isPresent()) {
+                rollBack();
+                write(record().withLoss(halt.lostOrigins(), halt.getMessage()), batch);
+            }
+            throw halt;
+        }
     }
 
     private void requireNoObjection() {
@@ -257,6 +273,15 @@ public final class Sink implements AutoCloseable {
                 }
             }
         }
+    }
+
+    /** Gives the committed rows that have had no change since. */
+    public void forEachUntouchedRow(Target target, Consumer<Object[]> action) {
+        forEachOldRow(target, row -> {
+            if (!hasChangedMoreThan(target, row, 0)) {
+                action.accept(row);
+            }
+        });
     }
 
     /** Says that the rows which are stale now may have missed records that were never read. */

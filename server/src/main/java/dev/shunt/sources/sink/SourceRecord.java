@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -23,7 +24,7 @@ import java.util.stream.Collectors;
  *
  * @param revision counts the commands that have changed it
  * @param position the reader's own JSON
- * @param wasReset until there is a position again: the rows in its tables are its own, and may be replaced
+ * @param wasReset until there is a position again
  * @param columnNames for each table's {@link Target#id}, its {@link Target#originNames} at the last commit
  * @param currentAtMillis its tables have all that the origin had at this time, by the coordinator's clock; at first, when it was declared
  * @param staleRows a Kafka source's outlast a reset, as its old rows may
@@ -33,6 +34,8 @@ import java.util.stream.Collectors;
  * @param connectorFailedAtMillis when this connector was last seen to lack a setting. It outlasts a reset
  * @param inheritance present until all tables that an earlier release wrote have been read again
  * @param connectorLevel the feature level whose demands the connector has last met
+ * @param resetTables while it {@code wasReset}, the tables whose rows that has given up, each with its {@link Target#id}
+ * @param losses by a table's name at the origin, why it has lost changes. The source stays stopped until a reset, or until it follows none of those
  */
 public record SourceRecord(
         long revision,
@@ -50,7 +53,9 @@ public record SourceRecord(
         Optional<Map<String, String>> connectorSettings,
         Optional<Long> connectorFailedAtMillis,
         Optional<Inheritance> inheritance,
-        @Since(5) Optional<Integer> connectorLevel) {
+        @Since(5) Optional<Integer> connectorLevel,
+        @Since(5) Optional<Map<String, Integer>> resetTables,
+        @Since(5) Optional<Map<String, String>> losses) {
     /** The field in which each kind of position keeps its tables, by {@link Target#id}. */
     private static final String TABLES = "tables";
 
@@ -80,6 +85,8 @@ public record SourceRecord(
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
     }
 
@@ -92,6 +99,11 @@ public record SourceRecord(
         draft.revision++;
         draft.spec = next;
         draft.removed = false;
+        if (wasReset && !next.tables().keySet().equals(spec.tables().keySet())) {
+            var kept = new TreeMap<>(resetTables.orElse(Map.of()));
+            kept.keySet().retainAll(next.tables().keySet());
+            draft.resetTables = Optional.of(kept);
+        }
         draft.connectorSettings = connectorSettings.filter(
                 _ -> next.kafka().equals(spec.kafka()) && next.tables().equals(spec.tables()));
         draft.connectorFailedAtMillis =
@@ -107,11 +119,38 @@ public record SourceRecord(
         var draft = new RecordDraft(this);
         draft.revision++;
         draft.removed = true;
+        // Clients may write to a table for which it has no position.
+        draft.resetTables = Optional.of(Map.<String, Integer>of()).filter(_ -> wasReset);
         return draft.finish();
     }
 
-    public SourceRecord reset() {
+    /** Whether a reset has given up the rows that this table holds. */
+    public boolean wasResetFor(Target table) {
+        return wasReset && resetTables.map(ids -> ids.containsValue(table.id())).orElse(true);
+    }
+
+    SourceRecord withLoss(Collection<String> origins, String why) {
         var draft = new RecordDraft(this);
+        draft.losses = Optional.of(origins.stream().distinct().collect(Collectors.toMap(origin -> origin, _ -> why)));
+        return draft.finish();
+    }
+
+    /** Why it must stay stopped, if it must. */
+    Optional<String> loss() {
+        return losses.flatMap(known -> spec.tables().values().stream()
+                .filter(known::containsKey)
+                .map(known::get)
+                .findFirst());
+    }
+
+    public SourceRecord reset(Catalog live) {
+        var draft = new RecordDraft(this);
+        draft.resetTables = Optional.of(spec.tables().keySet().stream()
+                .filter(live.tables()::containsKey)
+                .collect(Collectors.toMap(
+                        name -> name,
+                        name -> live.tables().get(name).store().id().number())));
+        draft.losses = Optional.empty();
         draft.revision++;
         draft.position = Optional.empty();
         draft.wasReset = true;
@@ -260,6 +299,8 @@ public record SourceRecord(
         var draft = new RecordDraft(this);
         draft.position = Optional.of(Json.write(next));
         draft.wasReset = false;
+        draft.resetTables = Optional.empty();
+        draft.losses = Optional.empty();
         draft.changes += moreChanges;
         draft.rejected += moreRejected;
         draft.columnNames = targets.stream()

@@ -190,6 +190,12 @@ public final class Target {
         return defaults.clone();
     }
 
+    public String describeKeyOf(Object[] row) {
+        return keyColumns().stream()
+                .map(column -> ValueText.format(row[column]))
+                .collect(Collectors.joining(", ", "(", ")"));
+    }
+
     /** A copy of the row with only its key filled in. */
     public Object[] onlyKeyOf(Object[] row) {
         var key = new Object[row.length];

@@ -120,7 +120,7 @@ class SinkTest {
         assertThat(claim(register.read("feed")).target("counts").columnNames()).contains("amount", "added");
 
         database.define(renamed);
-        register.update("feed", record -> record.map(SourceRecord::reset));
+        register.update("feed", record -> record.map(found -> found.reset(database.recentCatalog())));
         assertThat(claim(register.read("feed")).target("counts").columnNames()).contains("total");
     }
 
@@ -135,7 +135,7 @@ class SinkTest {
         assertThatThrownBy(() -> claim(register.read("feed")).target("counts").assumeScale(1, 4))
                 .hasMessageContaining("was taken to be 2 and is now 4");
 
-        register.update("feed", record -> record.map(SourceRecord::reset));
+        register.update("feed", record -> record.map(found -> found.reset(database.recentCatalog())));
         assertThat(claim(register.read("feed")).target("counts").assumeScale(1, 4))
                 .isEqualTo(4);
     }
