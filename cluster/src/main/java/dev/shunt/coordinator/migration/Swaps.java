@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.StepFailedException;
 import dev.shunt.ledger.Journal;
@@ -11,6 +12,7 @@ import dev.shunt.planner.Planner;
 import dev.shunt.sql.text.FileEdits;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -150,7 +152,12 @@ final class Swaps {
                         LOG.info("put missing semicolons into the text of version {}", live.number());
                     }
                 },
-                failure -> LOG.warn("could not mend the text of version {}", live.number(), failure));
+                failure -> {
+                    LOG.warn("could not mend the text of version {}", live.number(), failure);
+                    if (Faults.mayPass(failure)) {
+                        term.loop().schedule(Duration.ofSeconds(1), () -> hasLookedAtText = false);
+                    }
+                });
     }
 
     private Question questionOf(RunningMigration ready, Journal journal) {
