@@ -29,13 +29,14 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The orders in which Debezium's records can arrive, and which a real connector cannot be made to show. They are written by hand, in
  * its form. Transaction {@code n} commits at LSN {@code 100 n}, and its changes lie before all commits, as those of a long one do.
  */
 class DebeziumOrderIT {
-    private static final int CASES = 52;
+    private static final int CASES = 56;
     private static final String LEFT_OUT = "__debezium_unavailable_value";
     private static final String ALTER_B = """
             {"source":{"snapshot":null},"databaseName":"public","ddl":"ALTER TABLE b %s",
@@ -195,6 +196,28 @@ class DebeziumOrderIT {
         send("b", 0, 3, logged(2, 1, 12, "c", 3, "x"));
         send("b", 0, 4, logged(2, 2, 12, "c", 4, "x"));
         awaitRows("a 1 old", "b 1 old", "b 2 x", "b 3 x", "b 4 x");
+    }
+
+    @Test
+    void soDoesOneWhoseSecondCopiesLieBehindAChangeOfTheNext() throws Exception {
+        followAfterASnapshot();
+        // The connector dies when one partition is ahead of the topic of transactions.
+        begin(1);
+        change(1, 1, "a", 0, "u", 1, "x");
+        change(2, 1, "a", 0, "u", 1, "y");
+        restartConnector();
+        begin(1);
+        change(1, 2, "a", 1, "c", 2, "x");
+        end(1, "a", 2);
+        change(2, 2, "a", 1, "u", 2, "y");
+        rig.await("source", State.STREAMING, "transaction 1 waits for 1 of its changes");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+
+        change(1, 1, "a", 0, "u", 1, "x");
+        awaitRows("a 1 x", "a 2 x", "b 1 old");
+        change(2, 1, "a", 0, "u", 1, "y");
+        end(2, "a", 2);
+        awaitRows("a 1 y", "a 2 y", "b 1 old");
     }
 
     @Test
@@ -638,6 +661,21 @@ class DebeziumOrderIT {
         end(2, "b", 1);
         rig.await("source", State.STOPPED, "column v was dropped");
         assertThat(rows()).containsExactly("a 1 old", "b 1 x");
+    }
+
+    @Test
+    @ExpectedToFail("nothing counts the records of DDL, so a transaction does not wait for one that is late")
+    void alsoIfThatDdlReachesKafkaAfterThem() throws Exception {
+        useMySql();
+        followAfterASnapshot();
+        long altered = ++clock;
+        change(1, 1, "b", 0, "c", 2, "y");
+        end(1, "b", 1);
+        eventually(() -> assertThat(rig.status("source"))
+                .matches(status -> status.changes() > 2 || status.detail().contains("DDL")));
+        produceAt(altered, name, ALTER_B.formatted("DROP v, ADD v TEXT"));
+        rig.await("source", State.STOPPED, "column v was dropped");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
     }
 
     @Test

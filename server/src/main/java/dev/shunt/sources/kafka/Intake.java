@@ -1,16 +1,20 @@
 package dev.shunt.sources.kafka;
 
+import dev.shunt.sources.sink.Halt;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.OffsetAndTimestamp;
 import org.apache.kafka.common.TopicPartition;
 
 /**
@@ -19,6 +23,7 @@ import org.apache.kafka.common.TopicPartition;
  */
 final class Intake {
     private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
     /** Nothing but a round finds new topics and partitions. */
     private static final Duration LONGEST_ROUND = Duration.ofSeconds(1);
 
@@ -140,6 +145,35 @@ final class Intake {
                     Math.max(topic.start().begunAtMillis(), currentAtMillis.getAsLong()));
             lane.add(records.records(partition), next);
         });
+    }
+
+    /**
+     * Shows a lane's records of this round from that time on, without taking them, until {@code isLast} holds for one.
+     *
+     * @return false if it held for none
+     */
+    boolean lookAhead(Lane lane, long fromMillis, Predicate<ConsumerRecord<byte[], byte[]>> isLast) {
+        TopicPartition partition = lane.partition();
+        OffsetAndTimestamp first = consumer.offsetsForTimes(Map.of(partition, fromMillis), PATIENCE)
+                .get(partition);
+        if (first == null) {
+            return false;
+        }
+        consumer.pause(lanes.keySet());
+        consumer.resume(List.of(partition));
+        consumer.seek(partition, first.offset());
+        boolean hasEnded = false;
+        while (!hasEnded
+                && consumer.position(partition, PATIENCE)
+                        < Math.max(lane.end(), lane.fetched().offset())) {
+            ConsumerRecords<byte[], byte[]> records = consumer.poll(PATIENCE);
+            if (records.nextOffsets().isEmpty()) {
+                throw Halt.retrying("Kafka sends nothing of " + partition);
+            }
+            hasEnded = records.records(partition).stream().anyMatch(isLast);
+        }
+        consumer.seek(partition, lane.fetched());
+        return hasEnded;
     }
 
     boolean hasOpenHoles() {

@@ -329,6 +329,9 @@ final class OriginReader {
     private Step finish(Ends.End end, Optional<SnapshotReport> snapshot) {
         boolean isCounted = true;
         for (OriginTable table : active()) {
+            if (table.changes().lacking(end) > 0) {
+                table.changes().countHiddenRepeats(end, intake);
+            }
             long lacking = table.changes().lacking(end);
             isCounted &= lacking == 0;
             if (table.isExcusedFromCounts() || isReplaced(end)) {

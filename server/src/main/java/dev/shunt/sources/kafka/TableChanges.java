@@ -26,6 +26,8 @@ final class TableChanges {
 
         private Optional<Change> head = Optional.empty();
         private boolean hasTakenOne;
+        /** Whether it may yet get repeats that the transaction's end counts, though its next record is of a later one. */
+        private boolean awaitsRepeats;
         /** Whether it had a record from before the last complete snapshot. */
         private boolean reachesBack;
 
@@ -180,6 +182,36 @@ final class TableChanges {
         }
     }
 
+    /**
+     * For a transaction that was begun again, whose end counts only the second copies. Say the connector died when a partition had its changes
+     * of transactions 7 and 8, but the end of 7 was not yet in Kafka. The second copy of 7's change then lies behind the first of 8's.
+     */
+    void countHiddenRepeats(Ends.End end, Intake intake) {
+        for (Stream stream : streams()) {
+            stream.awaitsRepeats = end.begunAgainMillis()
+                    .filter(again -> stream.head()
+                            .filter(head -> isBeyond(head, end) && head.sentMillis() < again)
+                            .isPresent())
+                    .filter(again -> !intake.lookAhead(
+                            stream.lane, again, record -> countAhead(stream, Change.of(record, decoder), end)))
+                    .isPresent();
+        }
+    }
+
+    /** True once the repeats are over. */
+    private boolean countAhead(Stream stream, Change change, Ends.End end) {
+        if (change.kind() instanceof Change.Logged logged && change.isOf(end) && stream.repeats.isOne(change, logged)) {
+            count(stream, change, logged, end, false);
+        }
+        return isBeyond(change, end);
+    }
+
+    private static boolean isBeyond(Change change, Ends.End end) {
+        return change.kind() instanceof Change.Logged logged
+                && !change.isOf(end)
+                && logged.point().isAfter(end.commit());
+    }
+
     /** How many of this transaction's changes are yet to come. */
     long lacking(Ends.End end) {
         long lacking = end.counts().getOrDefault(topic.name(), 0L) - counted;
@@ -189,7 +221,8 @@ final class TableChanges {
 
     /** Whether what is lacking will never come, as every partition has something later. */
     boolean isOvertaken() {
-        return !streams().isEmpty() && streams().stream().noneMatch(stream -> stream.lane.isEmpty());
+        return !streams().isEmpty()
+                && streams().stream().noneMatch(stream -> stream.lane.isEmpty() || stream.awaitsRepeats);
     }
 
     /** Whether the connector has begun to number this transaction's changes again, and nothing else tells them apart. */
