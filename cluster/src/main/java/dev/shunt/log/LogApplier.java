@@ -14,6 +14,11 @@ public interface LogApplier {
         return entry.length;
     }
 
+    /** Changes when files outside the log are given up that an earlier state would need. */
+    default long checkpointNumber() {
+        return 0;
+    }
+
     /** Captures the state after the last applied entry. The log is trimmed behind a snapshot. */
     Snapshot snapshot();
 

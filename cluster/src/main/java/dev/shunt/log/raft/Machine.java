@@ -41,6 +41,9 @@ final class Machine extends BaseStateMachine {
     /** What Ratis keeps in memory for an entry, roughly, so that many small ones lead to a snapshot too. */
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
+    /** Snapshots that only follow checkpoints take at most a tenth of one thread's time. */
+    private static final int REST_PER_WRITING_TIME = 9;
+
     private final Host host;
     private final LogApplier applier;
     private final Supplier<OptionalLong> termLed;
@@ -62,6 +65,8 @@ final class Machine extends BaseStateMachine {
     private long expansionSinceSnapshot;
 
     private long snapshotTriedAt;
+    private long checkpointInSnapshot;
+    private volatile long restedAtNanos = System.nanoTime();
     private Optional<Applied> lastApplied = Optional.empty();
     private Optional<LogEntryProto> voters;
     private OptionalLong announcedTerm = OptionalLong.empty();
@@ -178,6 +183,25 @@ final class Machine extends BaseStateMachine {
                 || snapshot.filter(file -> file.last().index() >= index).isPresent();
     }
 
+    /** False if one is being written, or nothing has been applied yet. */
+    synchronized boolean snapshotAgain() {
+        boolean begins = writing.isDone() && lastApplied.isPresent() && !writer.isShutdown();
+        if (begins) {
+            beginSnapshot();
+        }
+        return begins;
+    }
+
+    /**
+     * For a sole voter, whose log nobody can mend. Damage then cannot take the state back to before its last checkpoint, whose
+     * predecessor's files are gone.
+     */
+    synchronized void snapshotAfterACheckpoint() {
+        if (applier.checkpointNumber() != checkpointInSnapshot && System.nanoTime() - restedAtNanos >= 0) {
+            var _ = snapshotAgain();
+        }
+    }
+
     /** Waiting for as much log as the last snapshot was long keeps snapshots from costing more than the log does. */
     private void snapshotIfDue(LogEntryProto applied) {
         bytesSinceSnapshot += applied.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
@@ -193,13 +217,16 @@ final class Machine extends BaseStateMachine {
         bytesSinceSnapshot = 0;
         expansionSinceSnapshot = 0;
         snapshotTriedAt = last.position.index();
+        checkpointInSnapshot = applier.checkpointNumber();
         LogApplier.Snapshot state = applier.snapshot();
         writing = CompletableFuture.runAsync(() -> orDie(() -> write(last.position, last.voters, state)), writer);
     }
 
     private void write(LogPosition last, LogEntryProto votersThen, LogApplier.Snapshot state) {
+        long start = System.nanoTime();
         try {
             SnapshotFile written = host.disk().snapshots().write(last, votersThen, state::writeTo);
+            restedAtNanos = System.nanoTime() + REST_PER_WRITING_TIME * (System.nanoTime() - start);
             snapshotBytes = Files.size(written.path());
             snapshot = Optional.of(written);
             onSnapshot.accept(last.index());
@@ -281,6 +308,9 @@ final class Machine extends BaseStateMachine {
     @Override
     public void close() {
         digests.close();
+        synchronized (this) {
+            writer.shutdown();
+        }
         writer.close();
     }
 

@@ -29,12 +29,15 @@ import org.apache.ratis.server.leader.LogAppenderBase;
 import org.apache.ratis.server.protocol.TermIndex;
 import org.apache.ratis.server.raftlog.RaftLog;
 import org.apache.ratis.util.Timestamp;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * The leader's thread for one follower. It sends one batch at a time, so batches grow with the load. Unlike Ratis's own
  * appenders it forgets what the follower had whenever a call fails, so one that returns with less simply catches up.
  */
 final class Replicator extends LogAppenderBase {
+    private static final Logger LOGGER = LoggerFactory.getLogger(Replicator.class);
     private static final int BATCH_BYTES = 4 << 20;
     /** Reading an entry takes a lock that appends want too, and no heartbeat leaves while a batch is gathered. */
     private static final int BATCH_ENTRIES = 500;
@@ -203,7 +206,30 @@ final class Replicator extends LogAppenderBase {
                 return;
             }
         }
-        sendEntries(previous, next, probing ? List.of() : batchFrom(next));
+        List<LogEntryProto> entries;
+        try {
+            entries = probing ? List.of() : batchFrom(next);
+        } catch (IOException damage) {
+            if (snapshot().filter(file -> file.last().index() >= next).isPresent()) {
+                sendSnapshot();
+            } else {
+                awaitNewSnapshot(damage.toString());
+            }
+            return;
+        }
+        sendEntries(previous, next, entries);
+    }
+
+    /** The state in memory is sound, whatever has become of the files that it came from. */
+    private void awaitNewSnapshot(String damage) throws InterruptedException {
+        if (isRunning() && machine().snapshotAgain()) {
+            LOGGER.warn("Writing a new snapshot for {}, as the log's files are damaged: {}", node, damage);
+        }
+        Thread.sleep(HEARTBEAT_MILLIS);
+    }
+
+    private Machine machine() {
+        return (Machine) getServer().getStateMachine();
     }
 
     private List<LogEntryProto> batchFrom(long first) throws IOException {
@@ -255,16 +281,18 @@ final class Replicator extends LogAppenderBase {
     }
 
     private Optional<SnapshotFile> snapshot() {
-        return ((Machine) getServer().getStateMachine()).snapshot();
+        return machine().snapshot();
     }
 
     private void sendSnapshot() throws IOException, InterruptedException, ExecutionException {
         SnapshotFile snapshot = snapshot().orElseThrow();
         oldestNeeded = snapshot.last().index();
+        if (!Files.exists(snapshot.path())
+                || SnapshotFile.verify(snapshot.path()).isEmpty()) {
+            awaitNewSnapshot(snapshot.path().toString());
+            return;
+        }
         try (InputStream input = Files.newInputStream(snapshot.path())) {
-            if (SnapshotFile.verify(snapshot.path()).isEmpty()) {
-                throw new IOException(snapshot.path() + " is damaged");
-            }
             boolean installed = false;
             for (long offset = 0; !installed; offset += PIECE_BYTES) {
                 byte[] bytes = input.readNBytes(PIECE_BYTES);
