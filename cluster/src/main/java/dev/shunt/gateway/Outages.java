@@ -101,7 +101,8 @@ final class Outages {
 
     private static String risk(Stalemate stalemate) {
         if (isOfOneDamagedVoter(stalemate)) {
-            return "The log on %s is damaged. Every write before the damage is kept, and any that was acknowledged after it is lost."
+            return ("The log on %s is damaged. Every write before the damage is kept, and any that was acknowledged after it may be lost."
+                            + " But if the node stopped before it had saved a snapshot of its last checkpoint, only a backup can bring the rows back.")
                     .formatted(names(stalemate.survivors().keySet()));
         }
         List<NodeId> emptied = stalemate.survivors().keySet().stream()

@@ -474,6 +474,7 @@ public final class Ledger implements LogApplier {
             state = state.journalled(state.journal().refused(1));
             return Verdict.VOID;
         }
+        state.shape().ifPresent(shape -> transactions.setFeatureLevel(shape.featureLevel()));
         Journal journal = state.journal();
         return switch (entry.step()) {
             case Step.Confirm _ -> Verdict.APPLIED;
@@ -681,6 +682,11 @@ public final class Ledger implements LogApplier {
                         state.journal().widenedTables().stream())
                 .map(WritePart::fingerprint)
                 .collect(Collectors.toSet());
+    }
+
+    @Override
+    public long checkpointNumber() {
+        return state.checkpoint().id().number();
     }
 
     @Override

@@ -25,7 +25,16 @@ final class RecentKeys {
 
     private static final int MERGED_KEPT = 1 << 11;
 
-    record Written(CommitPoint point, KeysWritten keys) {}
+    /** A write has bounds for each of its tables, of up to 170 bytes. These limits are for the smallest heap, as all voters must forget alike. */
+    private static final int NEWEST_BOUNDS_KEPT = 1 << 17;
+
+    private static final int MERGED_BOUNDS_KEPT = 1 << 14;
+
+    record Written(CommitPoint point, KeysWritten keys) {
+        int boundCount() {
+            return keys.bounds().size();
+        }
+    }
 
     record Saved(CommitPoint forgottenUpTo, List<Written> merged, List<Written> newest) {}
 
@@ -35,12 +44,22 @@ final class RecentKeys {
     private final ArrayDeque<Written> newest;
     private CommitPoint forgottenUpTo;
     private long hashCount;
+    private long newestBounds;
+    private long mergedBounds;
+    private boolean countsBounds;
 
     RecentKeys(Saved saved) {
         forgottenUpTo = saved.forgottenUpTo;
         merged = new ArrayDeque<>(saved.merged);
         newest = new ArrayDeque<>(saved.newest);
         hashCount = newest.stream().mapToLong(write -> write.keys.hashCount()).sum();
+        newestBounds = newest.stream().mapToLong(Written::boundCount).sum();
+        mergedBounds = merged.stream().mapToLong(Written::boundCount).sum();
+    }
+
+    /** Below level 5 some voter may not count bounds, and would then find other conflicts. */
+    void setFeatureLevel(int level) {
+        countsBounds = level >= 5;
     }
 
     Saved save() {
@@ -50,7 +69,10 @@ final class RecentKeys {
     void add(CommitPoint point, KeysWritten keys) {
         newest.add(new Written(point, keys));
         hashCount += keys.hashCount();
-        while (hashCount > HASHES_KEPT || newest.size() > WRITES_KEPT) {
+        newestBounds += keys.bounds().size();
+        while (hashCount > HASHES_KEPT
+                || newest.size() > WRITES_KEPT
+                || (countsBounds && newestBounds > NEWEST_BOUNDS_KEPT)) {
             mergeOldest();
         }
     }
@@ -98,16 +120,36 @@ final class RecentKeys {
     private void mergeOldest() {
         var bounds = new KeyBounds.Builder();
         long target = hashCount - HASHES_KEPT / 8;
+        long boundsTarget = countsBounds ? newestBounds - NEWEST_BOUNDS_KEPT / 8 : -1;
         CommitPoint last = CommitPoint.START;
-        for (int count = 0; count < WRITES_MERGED && hashCount > target && !newest.isEmpty(); count++) {
+        for (int count = 0;
+                count < WRITES_MERGED && hashCount > target && newestBounds > boundsTarget && !newest.isEmpty();
+                count++) {
             Written oldest = newest.remove();
             oldest.keys.bounds().forEach(bounds::add);
             hashCount -= oldest.keys.hashCount();
+            newestBounds -= oldest.boundCount();
             last = oldest.point;
         }
         merged.add(new Written(last, new KeysWritten(bounds.build(), Optional.empty())));
+        mergedBounds += merged.getLast().boundCount();
         if (merged.size() > MERGED_KEPT) {
+            mergedBounds -= merged.getFirst().boundCount();
             forgottenUpTo = merged.remove().point;
         }
+        while (countsBounds && mergedBounds > MERGED_BOUNDS_KEPT && merged.size() > 1) {
+            joinTwoOldest();
+        }
+    }
+
+    /** To forget them would make an old read of any table conflict. */
+    private void joinTwoOldest() {
+        Written first = merged.remove();
+        Written second = merged.remove();
+        var bounds = new KeyBounds.Builder();
+        first.keys.bounds().forEach(bounds::add);
+        second.keys.bounds().forEach(bounds::add);
+        merged.addFirst(new Written(second.point, new KeysWritten(bounds.build(), Optional.empty())));
+        mergedBounds += merged.getFirst().boundCount() - first.boundCount() - second.boundCount();
     }
 }

@@ -96,6 +96,11 @@ final class Transactions {
         sourceOffsets.replaceAll(backlog.end(), others);
     }
 
+    void setFeatureLevel(int level) {
+        recentKeys.setFeatureLevel(level);
+        recentDeletions.setFeatureLevel(level);
+    }
+
     void trimTo(CommitPoint point) {
         backlog.trimTo(point);
         sourceOffsets.forgetBefore(point);

@@ -11,6 +11,7 @@ import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class RecentKeysTest {
@@ -42,6 +43,46 @@ class RecentKeysTest {
         KeyBounds odd = read(2 * KEYS_PER_WRITE + 1, 0).tables().getFirst().bounds();
         assertThat(recent.conflictsWith(unlisted(odd, 0))).isTrue();
         assertThat(recent.conflictsWith(unlisted(odd, 1))).isFalse();
+    }
+
+    @Test
+    void writesToManyTablesAreMergedSoonerButNotForgotten() {
+        recent.setFeatureLevel(5);
+        writeToManyTables(recent, 1, 1_000);
+        var restored = new RecentKeys(recent.save());
+        restored.setFeatureLevel(5);
+        writeToManyTables(recent, 1_001, 2_000);
+        writeToManyTables(restored, 1_001, 2_000);
+
+        RecentKeys.Saved saved = recent.save();
+        assertThat(Stream.concat(saved.merged().stream(), saved.newest().stream())
+                        .mapToLong(write -> write.keys().bounds().size())
+                        .sum())
+                .isLessThan(150_000);
+        assertThat(restored.save())
+                .usingRecursiveComparison()
+                .ignoringFieldsOfTypes(KeysWritten.class)
+                .isEqualTo(saved);
+        assertThat(recent.conflictsWith(read(1, 0))).isTrue();
+        assertThat(recent.conflictsWith(read(2_001, 0))).isFalse();
+    }
+
+    @Test
+    void butOnlyOnceAllVotersDoSo() {
+        recent.setFeatureLevel(4);
+        writeToManyTables(recent, 1, 1_000);
+
+        assertThat(recent.save().newest()).hasSize(1_000);
+    }
+
+    private static void writeToManyTables(RecentKeys keys, int first, int last) {
+        for (int write = first; write <= last; write++) {
+            var written = new KeysWritten.Builder(KEYS_PER_WRITE);
+            for (int table = 1; table <= 500; table++) {
+                written.add(RowChange.delete(new StoreId(table), key(write)));
+            }
+            keys.add(new CommitPoint(write), written.build(true));
+        }
     }
 
     private void writeEvenKeys(int write) {

@@ -13,6 +13,7 @@ import java.util.List;
 final class Ledger implements LogApplier {
     static final long POISON = -1;
 
+    private volatile long checkpoint;
     private final List<Long> numbers = new ArrayList<>();
     private int entriesApplied;
     private long misread;
@@ -107,5 +108,14 @@ final class Ledger implements LogApplier {
     @Override
     public void deposed() {
         leads = false;
+    }
+
+    void checkpoint() {
+        checkpoint = numbers().size();
+    }
+
+    @Override
+    public long checkpointNumber() {
+        return checkpoint;
     }
 }

@@ -7,6 +7,7 @@ import dev.shunt.topology.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -238,6 +239,48 @@ class SuspectDiskTest {
             rig.start(0, 1, 2);
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
+    void aLeaderWhoseSnapshotIsDamagedWritesAnotherForAnEmptyFollower() throws IOException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.lead(0, 0, 1, 2);
+            rig.writePastSnapshots();
+            rig.stop(2);
+            Path snapshots = rig.diskOf(0).resolve("snapshots");
+            eventually(() -> assertThat(snapshots.resolve("writing")).doesNotExist());
+            try (Stream<Path> files = Files.list(snapshots)) {
+                for (Path file : files.toList()) {
+                    Files.writeString(file, "rotten");
+                }
+            }
+            Files.move(rig.diskOf(2), folder.resolve("lost"));
+            rig.start(2);
+
+            rig.assertHealthy(0, 1, 2);
+        }
+    }
+
+    @Test
+    void damageTakesASoleVoterBackNoFurtherThanItsLastCheckpoint() throws IOException {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            rig.writeLittle();
+            rig.ledger(0).checkpoint();
+            eventually(
+                    () -> assertThat(rig.diskOf(0).resolve("snapshots")).isDirectoryContaining("glob:**/snapshot-*"));
+            rig.stop(0);
+            try (Stream<Path> files = Files.walk(rig.diskOf(0))) {
+                Files.writeString(
+                        files.filter(file -> file.toString().contains("log_inprogress"))
+                                .findAny()
+                                .orElseThrow(),
+                        "all of it is rotten");
+            }
+            rig.start(0);
+            rig.vouchFor(1);
+
+            rig.assertHealthy(0);
         }
     }
 

@@ -319,6 +319,9 @@ public final class RaftVoter implements AutoCloseable {
     public void checkLeadership() throws IOException {
         machine.flushedUpTo(division.getRaftLog().getFlushIndex());
         machine.committedUpTo(division.getRaftLog().getLastCommittedIndex());
+        if (voterSet().all().size() == 1 && termLed().isPresent()) {
+            machine.snapshotAfterACheckpoint();
+        }
         boolean lost = leads() && !voterSet().hasMajorityIn(selfAnd(Replicator::answers));
         checksWithoutMajority = lost ? checksWithoutMajority + 1 : 0;
         if (checksWithoutMajority == CHECKS_WITHOUT_MAJORITY) {
