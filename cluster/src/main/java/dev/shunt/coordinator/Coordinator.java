@@ -95,9 +95,9 @@ final class Coordinator {
         lead = new LeadKeeper(term, roster);
         generations = new Generations(term, roster, pace, semantics, lead);
         prober = new Prober(term, roster, generations::mayStop);
-        writes = new WriteIntake(term, roster, pace, generations);
-        locks = new DeleteLocks(term, roster, writes);
         loads = new LoadKeeper(term, roster, pace);
+        writes = new WriteIntake(term, roster, pace, generations, loads);
+        locks = new DeleteLocks(term, roster, writes);
         reads = new ReadPoints(term, generations);
         pending = new PendingWrites(term, roster, reads, writes.lockedKeys());
         turns = new RowTurns(term.loop()::now);

@@ -6,17 +6,18 @@ import dev.shunt.loop.Futures;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
 import dev.shunt.protocol.ToCoordinator.Routes;
-import dev.shunt.replica.Followers;
 import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Gets files flushed on enough nodes, trying through a failover. Each try asks the coordinator where they should go. */
 public final class LoadUploader {
@@ -50,6 +51,11 @@ public final class LoadUploader {
      * Gives the files with only the holders that have them now, as nodes may have lost their disks or been drained during
      * a long transaction. Those that are left with too few are copied anew, one at a time.
      */
+    public CompletableFuture<List<LoadFile>> confirm(long load, List<LoadFile> files) {
+        var request = new FindRoutes(Optional.of(load), 0);
+        return routes(request).thenCompose(routes -> confirm(files, routes, request));
+    }
+
     CompletableFuture<List<LoadFile>> confirm(List<LoadFile> files, Routes routes, FindRoutes again) {
         List<NodeId> nodes = routes.usable();
         return Futures.all(nodes.stream()
@@ -61,14 +67,17 @@ public final class LoadUploader {
                     var confirmed = new ArrayList<CompletableFuture<LoadFile>>();
                     CompletableFuture<?> copying = CompletableFuture.completedFuture(null);
                     for (LoadFile file : files) {
-                        LoadFile found = file.heldBy(file.holders().stream()
-                                .filter(node -> nodes.contains(node)
-                                        && stocks.get(nodes.indexOf(node)).contains(file.name()))
+                        LoadFile found = file.heldBy(nodes.stream()
+                                .filter(node -> stocks.get(nodes.indexOf(node)).contains(file.name()))
                                 .toList());
-                        if (found.isDurableIn(routes.shape())) {
+                        if (routes.shape().areEnough(found.holders())) {
                             confirmed.add(CompletableFuture.completedFuture(found));
                         } else {
-                            confirmed.add(copying.thenCompose(_ -> copy(file, routes, again)));
+                            LoadFile sources =
+                                    file.heldBy(Stream.concat(found.holders().stream(), file.holders().stream())
+                                            .distinct()
+                                            .toList());
+                            confirmed.add(copying.thenCompose(_ -> copy(sources, routes, again)));
                             copying = confirmed.getLast();
                         }
                     }
@@ -81,31 +90,11 @@ public final class LoadUploader {
                 .thenCompose(changes -> deliver(new Delivery(file, changes), routes, again));
     }
 
-    /** A node whose disk hangs never answers. So once the copies are enough, the rest have only a short grace. */
     private CompletableFuture<LoadFile> deliverOnce(Delivery delivery, Routes routes) {
         LoadFile file = delivery.file();
-        List<NodeId> nodes = routes.of(file.shards().getFirst());
-        List<CompletableFuture<Boolean>> stores = nodes.stream()
-                .map(node -> loadFiles.store(node, delivery).handle((_, failure) -> failure == null))
-                .toList();
-        Supplier<LoadFile> soFar = () -> file.heldBy(nodes.stream()
-                .filter(node -> stores.get(nodes.indexOf(node)).getNow(false))
-                .toList());
-        CompletableFuture<Void> waited = CompletableFuture.allOf(stores.toArray(CompletableFuture[]::new));
-        for (CompletableFuture<Boolean> store : stores) {
-            var _ = store.thenRun(() -> {
-                if (!waited.isDone() && soFar.get().isDurableIn(routes.shape())) {
-                    loop.schedule(Followers.GRACE, () -> waited.complete(null));
-                }
-            });
-        }
-        return waited.thenApply(_ -> {
-            LoadFile stored = soFar.get();
-            if (!stored.isDurableIn(routes.shape())) {
-                throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "too few nodes could keep its rows");
-            }
-            return stored;
-        });
+        return new FileSpread(loop, routes, node -> loadFiles.store(node, delivery))
+                .to(routes.of(file.shards().getFirst()))
+                .thenApply(file::heldBy);
     }
 
     private <T> CompletableFuture<T> persist(Supplier<CompletableFuture<T>> attempt) {

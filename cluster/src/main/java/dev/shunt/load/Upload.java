@@ -107,14 +107,8 @@ public final class Upload {
 
     private CompletableFuture<LoadManifest> confirm(List<List<LoadFile>> slices, Routes newer, FindRoutes request) {
         return uploader.confirm(slices.stream().flatMap(List::stream).toList(), newer, request)
-                .thenApply(confirmed -> new LoadManifest(
-                        number(),
-                        keys.build(needsHashes(newer)),
-                        slices.stream()
-                                .map(each -> each.stream()
-                                        .map(file -> confirmed.get(file.name().number()))
-                                        .toList())
-                                .toList()));
+                .thenApply(confirmed ->
+                        new LoadManifest(number(), keys.build(needsHashes(newer)), slices).heldAs(confirmed));
     }
 
     /** They are the only part of a load that grows with its rows and still passes through the log. */

@@ -22,4 +22,16 @@ public record LoadManifest(long load, KeysWritten keys, List<List<LoadFile>> sli
     public long rows() {
         return files().mapToLong(LoadFile::rows).sum();
     }
+
+    /** The same, with other holders. {@code files} has them by their numbers. */
+    public LoadManifest heldAs(List<LoadFile> files) {
+        return new LoadManifest(
+                load,
+                keys,
+                slices.stream()
+                        .map(slice -> slice.stream()
+                                .map(file -> files.get(file.name().number()))
+                                .toList())
+                        .toList());
+    }
 }

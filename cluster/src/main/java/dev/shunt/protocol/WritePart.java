@@ -61,6 +61,18 @@ public record WritePart(
         return commitIf.flatMap(Conditions::load);
     }
 
+    /** For a part that commits a load. */
+    public WritePart with(LoadManifest load) {
+        return new WritePart(
+                transaction,
+                oldestOpen,
+                index,
+                totalBytes,
+                changes,
+                commitIf.map(own ->
+                        new Conditions(own.tables, own.reads, own.sourceOffset, Optional.of(load), own.deletions)));
+    }
+
     public Optional<Deletions> deletions() {
         return commitIf.map(Conditions::deletions);
     }

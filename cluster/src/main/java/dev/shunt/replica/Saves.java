@@ -133,7 +133,7 @@ final class Saves {
             return CompletableFuture.failedFuture(e);
         }
         Led state = led.get(shard);
-        state.followers = followers;
+        state.followers = followers.withoutInsisting();
         return Resources.submit(() -> stageEverywhere(shard, write(cut), followers, state.upcoming), savers)
                 .thenCompose(staged -> staged);
     }

@@ -116,6 +116,23 @@ class ThirdCopyTest {
         eventually(() -> assertThat(rig.files(SPARE, ".*(runs|partial)")).isEmpty());
     }
 
+    @Test
+    void butGivesNothingUpForACheckpointThatIsNotRecorded() {
+        rig.stop(C);
+        rig.write(20_000, 20_100);
+        checkpoint(SPARE, B);
+        checkpoint(NEXT_SPARE, B);
+        rig.state.drop(SPACE);
+        rig.state.seal().close();
+        rig.node(A).save(SHARD, rig.recorded, rig.next(), followers(SPARE, B)).join();
+        rig.node(SPARE).install(rig.recorded).join();
+        rig.stop(SPARE);
+        rig.start(SPARE);
+
+        rig.start(C);
+        assertThatTheRestHave(20_100);
+    }
+
     private void assertThatTheRestHave(int rows) {
         rig.stop(A);
         rig.stop(B);

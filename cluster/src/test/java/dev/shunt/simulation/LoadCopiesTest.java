@@ -2,13 +2,21 @@ package dev.shunt.simulation;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.database.Database.Outcome;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.gateway.EventDrivenGateway;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.simulation.model.Definition;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.value.SqlException;
+import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 
@@ -63,6 +71,59 @@ class LoadCopiesTest {
         assertThat(load.files().toList())
                 .singleElement()
                 .satisfies(file -> assertThat(file.holders()).hasSize(2).doesNotContain(hung));
+    }
+
+    @Test
+    void withFiveVotersAnotherNodeTakesTheThirdCopyOfOneThatHangs() {
+        var five = new Rehearsal(1, Setup.steady().withNodes(5).withShards(1), Definition.PLAIN);
+        NodeId hung = five.cluster.state().generation().leaders().getFirst();
+        five.cluster
+                .network
+                .at(hung)
+                .serve(new Endpoint<>("store-file", Object.class, Void.class), (_, _) -> new CompletableFuture<>());
+
+        LoadManifest load = five.await(five.cluster
+                .member(new NodeId((hung.number() + 1) % 5))
+                .client()
+                .gateway()
+                .withLoad(1_000, upload -> {
+                    upload.add(RowChange.delete(TABLE, new byte[] {1}));
+                    return upload.finish();
+                }));
+
+        assertThat(load.files().findFirst().orElseThrow().holders()).hasSize(3).doesNotContain(hung);
+    }
+
+    @Test
+    void copiesThatAreLostWhileTheCommitWaitsAreMadeAgain() {
+        assertThat(commitAfterLosing(2)).isInstanceOf(Outcome.Committed.class);
+        LoadFile file = cluster.log.witness().files().getFirst();
+        assertThat(file.holders())
+                .hasSize(3)
+                .allMatch(node -> cluster.disk(node).loadFiles().containsKey(file.name()));
+    }
+
+    @Test
+    void ifAllAreLostThenNothingIsCommitted() {
+        assertThat(commitAfterLosing(3)).isInstanceOf(Outcome.LoadLost.class);
+    }
+
+    private Outcome commitAfterLosing(int copies) {
+        EventDrivenGateway gateway = cluster.member(new NodeId(0)).client().gateway();
+        return rehearsal.await(gateway.withLoad(1_000, upload -> {
+            upload.add(RowChange.delete(TABLE, new byte[] {1}));
+            return upload.finish().thenCompose(load -> {
+                cluster.nodes().stream()
+                        .limit(copies)
+                        .forEach(node -> cluster.disk(node).loadFiles().clear());
+                WritePart.Id id = gateway.begin();
+                cluster.audits.writes().sent(id, List.of(), 1);
+                return gateway.commit(
+                        id,
+                        List.of(ChangeBlock.EMPTY),
+                        new WritePart.Conditions(new long[0], KeysRead.NONE, Optional.empty(), Optional.of(load)));
+            });
+        }));
     }
 
     private CompletableFuture<LoadManifest> loadAndLose(int copies) {

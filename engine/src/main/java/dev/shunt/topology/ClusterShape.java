@@ -132,6 +132,16 @@ public record ClusterShape(
                 && (hostCount(members) < REPLICAS || hostCount(copies) >= 2);
     }
 
+    /** Five voters keep each entry of the log on three disks, so whatever takes the log's place must be on three too. */
+    public boolean outlivesTwoDisks() {
+        return voterCount() == MOST_VOTERS;
+    }
+
+    /** Whether copies on these nodes outlive as many lost disks as the log does. */
+    public boolean areEnough(Collection<NodeId> copies) {
+        return isDurable(copies) && (copies.size() >= REPLICAS || !outlivesTwoDisks());
+    }
+
     /** How many of {@code others} share a host with {@code node}. */
     public long neighbours(NodeId node, Collection<NodeId> others) {
         return others.stream()

@@ -156,7 +156,9 @@ final class StatusReporter {
                         roster.holders(shard, roster.reports().keySet()).isEmpty())
                 .toList();
         if (lacking.isEmpty() || generations.isServing() || !roster.isSettled() || !roster.isCurrent()) {
-            return Optional.empty();
+            return Optional.of(
+                            "Checkpoints wait for a third node to keep their copies. Writers wait too, once the log is full.")
+                    .filter(_ -> roster.isSettled() && roster.lacksNodesForThirdCopies());
         }
         List<Integer> absent = term.shape().nodes().stream()
                 .filter(node -> !roster.reports().containsKey(node))

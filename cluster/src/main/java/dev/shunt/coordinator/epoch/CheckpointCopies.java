@@ -7,6 +7,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -15,13 +16,15 @@ import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** Chooses the nodes to which a generation's leaders send their checkpoints. */
 record CheckpointCopies(LeaderTerm term, Roster roster, List<NodeId> leaders) {
     boolean canBeDurable() {
         SortedSet<NodeId> usable = roster.usable();
-        return term.shape().shards().stream()
-                .allMatch(shard -> term.shape().isDurable(roster.holders(shard, copies(shard, usable))));
+        return !roster.lacksNodesForThirdCopies()
+                && term.shape().shards().stream()
+                        .allMatch(shard -> term.shape().isDurable(roster.holders(shard, copies(shard, usable))));
     }
 
     Map<ShardId, Followers> followers(NodeId leader, SortedSet<NodeId> usable) {
@@ -47,15 +50,28 @@ record CheckpointCopies(LeaderTerm term, Roster roster, List<NodeId> leaders) {
         // A cluster on two hosts may go on with one, but waits for the other for as long as that is there.
         var elsewhere = new TreeSet<>(sufficient);
         elsewhere.removeIf(follower -> term.shape().hostCount(List.of(leader, follower)) == 1);
+        List<NodeId> spares = sparesOf(shard, leader, all, usable);
         return new Followers(
                 all,
                 roster.holders(shard, elsewhere).isEmpty() ? sufficient : elsewhere,
-                spareOf(shard, leader, all, usable));
+                spares.stream().findFirst(),
+                Optional.of(spares)
+                        .filter(_ ->
+                                term.shape().outlivesTwoDisks() && term.shape().featureLevel() >= 5)
+                        .map(first -> withAllOthers(first, leader, usable)));
+    }
+
+    /** Rather a slow node than none, and one that is away may come back. */
+    private List<NodeId> withAllOthers(List<NodeId> first, NodeId leader, SortedSet<NodeId> usable) {
+        return Stream.of(first, usable, term.shape().staying())
+                .<NodeId>flatMap(Collection::stream)
+                .distinct()
+                .filter(node -> !node.equals(leader))
+                .toList();
     }
 
     /** Each shard tries the nodes in another order, so that those of an absent node fall to many. */
-    private Optional<NodeId> spareOf(
-            ShardId shard, NodeId leader, SortedSet<NodeId> followers, SortedSet<NodeId> usable) {
+    private List<NodeId> sparesOf(ShardId shard, NodeId leader, SortedSet<NodeId> followers, SortedSet<NodeId> usable) {
         var others = new TreeSet<>(followers);
         others.add(leader);
         var candidates = new ArrayList<>(term.shape().staying());
@@ -63,8 +79,9 @@ record CheckpointCopies(LeaderTerm term, Roster roster, List<NodeId> leaders) {
                 !usable.contains(node) || others.contains(node) || roster.isSlow(node) || roster.isStopping(node));
         Collections.rotate(candidates, shard.number());
         return candidates.stream()
-                .min(Comparator.<NodeId>comparingLong(node -> term.shape().neighbours(node, others))
-                        .thenComparing(node -> !roster.hasFilesOf(node, shard)));
+                .sorted(Comparator.<NodeId>comparingLong(node -> term.shape().neighbours(node, others))
+                        .thenComparing(node -> !roster.hasFilesOf(node, shard)))
+                .toList();
     }
 
     /** A replica that is being moved stays up to date in its old place until the new ones have caught up. */

@@ -187,7 +187,7 @@ public final class FileKeeper {
             }
         }
         while (mayAddNodes) {
-            if (shape.isDurable(wanted)) {
+            if (shape.areEnough(wanted)) {
                 if (wanted.size() + away >= shape.replicaCount()) {
                     break;
                 }

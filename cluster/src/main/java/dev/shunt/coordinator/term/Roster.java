@@ -242,12 +242,17 @@ public final class Roster {
                 .filter(_ -> leaders.size() == term.shape().shardCount());
     }
 
-    /** Those of the nodes that are neither slow nor stopping, or all of them if those could not keep a copy durable. */
+    /** Those of the nodes that are neither slow nor stopping, or all of them if those could not keep enough copies. */
     public List<NodeId> withoutSlow(Collection<NodeId> nodes) {
         List<NodeId> fast = nodes.stream()
                 .filter(node -> !isSlow(node) && !isStopping(node))
                 .toList();
-        return term.shape().isDurable(fast) ? fast : List.copyOf(nodes);
+        return term.shape().areEnough(fast) ? fast : List.copyOf(nodes);
+    }
+
+    /** While it does, no checkpoint is cut, and the log keeps the writes until it has no room for more. */
+    public boolean lacksNodesForThirdCopies() {
+        return term.shape().outlivesTwoDisks() && usable().size() < ClusterShape.REPLICAS;
     }
 
     public ToWorker.Fence fence(NodeId node) {

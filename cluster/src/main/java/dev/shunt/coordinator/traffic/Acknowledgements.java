@@ -51,8 +51,7 @@ final class Acknowledgements {
             long loadedRows,
             boolean loadsWait,
             CompletableFuture<WriteResult> answer) {
-        // Beside the whole loads there may be two parts of a large one.
-        boolean inBulk = loadedRows * 2 / 3 > term.limits().largeLoadRows();
+        boolean inBulk = loadedRows > term.limits().largeLoadRows();
         var acknowledgement = new Withheld(point, isLoad, answer);
         if (term.limits().loadedRows() > term.limits().largeLoadRows()
                 && (inBulk || (loadsWait && !expectsAWriter()))) {

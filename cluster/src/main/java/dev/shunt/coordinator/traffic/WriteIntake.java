@@ -72,6 +72,7 @@ public final class WriteIntake {
     private final Roster roster;
     private final Pace pace;
     private final Generations generations;
+    private final LoadCopies copies;
     private final LockedKeys lockedKeys;
     private final EndingMigrations endings;
     private final FollowedTables followedTables;
@@ -90,11 +91,12 @@ public final class WriteIntake {
     private long filedRowsInFlight;
     private boolean loadsWait;
 
-    public WriteIntake(LeaderTerm term, Roster roster, Pace pace, Generations generations) {
+    public WriteIntake(LeaderTerm term, Roster roster, Pace pace, Generations generations, LoadKeeper loads) {
         this.generations = generations;
         this.term = term;
         this.roster = roster;
         this.pace = pace;
+        copies = new LoadCopies(term, roster, loads);
         lockedKeys = new LockedKeys(term, roster);
         followedTables = new FollowedTables(term);
         acknowledgements = new Acknowledgements(term);
@@ -184,6 +186,7 @@ public final class WriteIntake {
                 && areShardsBehind()) {
             heldFor = heldFor.plus(term.loop().since(reviewedAt));
         }
+        copies.forgetClosedLoads();
         turnAwayOverdue();
         abandonStalled();
     }
@@ -223,7 +226,8 @@ public final class WriteIntake {
             acknowledgements.sendOrWithhold(
                     point,
                     waiting.part.load().isPresent(),
-                    term.ledger().unpublishedFiledRows() + filedRowsInFlight,
+                    // Beside the whole loads there may be two parts of a large one.
+Math.max(wholeLoadRows(), (term.ledger().unpublishedFiledRows() + filedRowsInFlight) * 2 / 3),
                     loadsWait,
                     waiting.result);
         } else {
@@ -263,7 +267,7 @@ public final class WriteIntake {
                         .load()
                         .filter(load -> load.load() == current.load)
                         .isPresent())
-                .filter(waiting -> waiting.isLeased.getAsBoolean())
+                .filter(waiting -> waiting.isLeased.getAsBoolean() && copies.areKnown(waiting.part))
                 .findFirst();
         if (expired || commit.isPresent()) {
             pause = Optional.empty();
@@ -284,7 +288,7 @@ public final class WriteIntake {
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();
-            if (!next.isLeased.getAsBoolean() || isHeldBackByLargeLoad(next) || isDeferred(next)) {
+            if (!copies.areKnown(next.part) || !next.isLeased.getAsBoolean() || isHeldBackByLargeLoad(next) || isDeferred(next)) {
                 continue;
             }
             Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);
@@ -404,7 +408,8 @@ public final class WriteIntake {
     }
 
     private void append(List<Waiting> batch, List<Step.Cleared> cleared) {
-        List<WritePart> parts = batch.stream().map(Waiting::part).toList();
+        List<WritePart> parts =
+                batch.stream().map(Waiting::part).map(copies::asCounted).toList();
         parts.forEach(generations.deferredWrites()::taken);
         long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
         long filedRows = batch.stream().mapToLong(this::filedRows).sum();

@@ -70,7 +70,7 @@ public final class Arrivals {
         return List.copyOf(expected.keySet());
     }
 
-    /** Stages those whose files are now all here. Of the ones before {@code recorded}, only the newest of all is worth waiting for. */
+    /** Stages those whose files are now all here. Earlier ones give way only to {@code recorded} itself, as a later one may fail, and may not name all files that that needs. */
     void stageComplete(CheckpointId recorded) {
         List<Manifest> all = expected();
         CheckpointId installed = files.installed().orElse(Manifest.ORIGIN).id();
@@ -78,7 +78,8 @@ public final class Arrivals {
             CheckpointId id = manifest.id();
             if (id.precedes(installed)
                     || files.stage(manifest)
-                    || (id.precedes(recorded) && all.stream().anyMatch(other -> id.precedes(other.id())))) {
+                    || (id.precedes(recorded)
+                            && all.stream().anyMatch(other -> other.id().equals(recorded)))) {
                 forget(manifest);
             }
         }

@@ -39,7 +39,7 @@ class WriteIntakeTest {
         var conditions = new WritePart.Conditions(new long[0], KeysRead.NONE, novel, Optional.empty());
         var part = new WritePart(new WritePart.Id(1, 1), 1, 0, 0, ChangeBlock.EMPTY, Optional.of(conditions));
 
-        assertThat(new WriteIntake(term, null, null, null)
+        assertThat(new WriteIntake(term, null, null, null, null)
                         .submit(part, () -> true)
                         .exceptionNow())
                 .hasMessageContaining("Novelty needs feature level " + Format.FIRST_FEATURE_LEVEL);

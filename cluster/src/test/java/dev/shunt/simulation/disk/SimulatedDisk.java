@@ -6,6 +6,7 @@ import dev.shunt.topology.ShardId;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -14,6 +15,7 @@ public final class SimulatedDisk {
     private final SortedMap<ShardId, Copy> copies = new TreeMap<>();
     private final SortedMap<LoadFile.Name, byte[]> loadFiles =
             new TreeMap<>(Comparator.comparingLong(LoadFile.Name::load).thenComparingInt(LoadFile.Name::number));
+    private Set<ShardId> refused = Set.of();
     private boolean full;
     private boolean failsSaves;
     private Duration delay = Duration.ZERO;
@@ -56,6 +58,15 @@ public final class SimulatedDisk {
     /** While it does, no checkpoint of a shard that its node leads can be written. */
     public void setFailsSaves(boolean fails) {
         failsSaves = fails;
+    }
+
+    /** While it does, it takes no checkpoint's files of these shards. */
+    public void refuseFilesOf(Set<ShardId> shards) {
+        refused = shards;
+    }
+
+    boolean refusesFilesOf(ShardId shard) {
+        return refused.contains(shard);
     }
 
     boolean failsSaves() {

@@ -210,6 +210,9 @@ public final class SimulatedReplicas implements ShardReplicas {
 
     private CompletableFuture<Boolean> stage(Stage stage) {
         return unreliably(() -> {
+            if (disk.refusesFilesOf(stage.shard)) {
+                throw new StorageException("the disk has no room");
+            }
             disk.put(stage.shard, disk.get(stage.shard).stage(stage.file));
             return holds(stage.shard, stage.file.id());
         });
