@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * A conversion of the old log up to one position. It founds a cluster of its own, so if the old release runs again and takes
  * writes, nothing of this attempt can pass for the next one's.
  *
- * @param voters the old log's at that position, which are the new log's first. Unknown to a node that only heard the founding
+ * @param voters the old log's at that position, and a third if those are two. They are the new log's first. Unknown to a node that only heard the founding
  */
 public record Attempt(LogPosition from, VoterSet voters, Provenance provenance) {
     private static final Pattern TOKEN = Pattern.compile("from-(\\d+)\\.(-?\\d+)-(graph|token)-(.*)");

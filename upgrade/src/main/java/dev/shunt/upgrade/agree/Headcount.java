@@ -168,12 +168,16 @@ public record Headcount(
         Optional<NodeId> newest = withLogs.stream()
                 .max(Comparator.comparing((NodeId node) -> logOf(node).last())
                         .thenComparing(Comparator.reverseOrder()));
-        VoterSet voters = newest.map(node -> logOf(node).voters()).orElse(VoterSet.UNKNOWN);
+        VoterSet voters =
+                newest.map(node -> withAThird(logOf(node).voters(), withLogs)).orElse(VoterSet.UNKNOWN);
         if (!voters.hasMajorityIn(withLogs)) {
             // A node with an empty or foreign folder may yet be started on its own.
             return standings.keySet().containsAll(nodes) && foreign().isEmpty()
                     ? new Decision.Refuse("most of the voters lack a sound log")
-                    : new Decision.Wait("most of the voters; only %s answer with a sound log".formatted(withLogs));
+                    : new Decision.Wait(
+                            ("most of the voters; only %s answer with a sound log. If the others have lost their disks,"
+                                            + " start the old release, and convert once that is healthy")
+                                    .formatted(withLogs));
         }
         SortedSet<NodeId> unheard = absent();
         unheard.addAll(foreign());
@@ -195,6 +199,22 @@ public record Headcount(
                         .filter(group -> !group.isEmpty())
                         .anyMatch(group ->
                                 group.stream().filter(unheard::contains).count() >= Math.max(1, group.size() / 2));
+    }
+
+    /**
+     * Nodes that were stopped one after another leave a log with two voters, of which each has every committed entry. With a former
+     * voter beside them the attempt outlives a lost disk, and any two of the three still include one that the old cluster needs.
+     */
+    private VoterSet withAThird(VoterSet voters, SortedSet<NodeId> withLogs) {
+        if (voters.current().size() != 2
+                || !voters.previous().isEmpty()
+                || !absent().isEmpty()
+                || !foreign().isEmpty()) {
+            return voters;
+        }
+        var three = new TreeSet<>(voters.current());
+        withLogs.stream().filter(node -> !three.contains(node)).findFirst().ifPresent(three::add);
+        return VoterSet.of(three);
     }
 
     private Standing.Log logOf(NodeId node) {

@@ -55,6 +55,16 @@ class HeadcountTest {
     }
 
     @Test
+    void butItStandsInForOneOfTheLastTwoThatHasLostItsDisk() {
+        voters = VoterSet.of(new TreeSet<>(first(3).tailSet(new NodeId(1))));
+        logs(8, 10);
+        others.put(new NodeId(2), Founding.UNKNOWN);
+        voters = VoterSet.of(nodes);
+
+        assertThat(decide(1)).isEqualTo(new Decision.Propose(from(10)));
+    }
+
+    @Test
     void fourOfFiveVotersAreEnough() {
         nodes = first(5);
         voters = VoterSet.of(nodes);
