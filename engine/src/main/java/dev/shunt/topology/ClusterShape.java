@@ -83,6 +83,25 @@ public record ClusterShape(
         return places.get(node.number()).peer().host();
     }
 
+    /**
+     * A command line numbers its peers by position. If it leaves out a node that is joining or removed, and names the others at the addresses
+     * that they are known by, those keep their numbers.
+     */
+    public List<Peer> renumber(List<Peer> named) {
+        var found = new ArrayList<Peer>();
+        for (Place place : places) {
+            if (found.size() < named.size()) {
+                Peer next = named.get(found.size());
+                if (next.endpoint().equals(place.peer().endpoint())) {
+                    found.add(new Peer(place.peer().id(), next.host(), next.address(), next.sqlPort()));
+                } else if (possibleVoters().contains(place.peer().id())) {
+                    return named;
+                }
+            }
+        }
+        return found.size() == named.size() ? found : named;
+    }
+
     public NodeId nextNumber() {
         return new NodeId(places.size());
     }

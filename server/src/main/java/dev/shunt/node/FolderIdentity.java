@@ -39,6 +39,13 @@ final class FolderIdentity {
                 new CheckedFile(folder.path().resolve("founding.copy")));
     }
 
+    static boolean isOfThisFormat(NodeFolder folder) throws IOException {
+        return new CheckedFile(folder.path().resolve("founding"))
+                .read()
+                .filter(line -> line.startsWith("format " + Format.DISK.version() + ","))
+                .isPresent();
+    }
+
     /** Refuses a folder of another node, cluster or format, and leaves it as it was. Mends the files of its own. */
     Founding verify() throws IOException {
         for (CheckedFile copy : copies) {

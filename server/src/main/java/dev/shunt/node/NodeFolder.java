@@ -4,6 +4,8 @@ import dev.shunt.admin.Json;
 import dev.shunt.codec.Codec;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
 import dev.shunt.transport.Founding;
 import java.io.IOException;
 import java.nio.channels.FileChannel;
@@ -68,6 +70,15 @@ public record NodeFolder(Path path) {
     /** The newest shape that the node was told of. A damaged one counts as none, as other nodes will tell it again. */
     public Optional<ClusterShape> shape() throws IOException {
         return new CheckedFile(shapeFile()).read().map(json -> Json.read(json, ClusterShape.class));
+    }
+
+    /** As {@link ClusterShape#renumber}, unless that would make this node another. */
+    public List<Peer> renumber(List<Peer> named, NodeId self) throws IOException {
+        // An earlier release's shape is for the conversion to read.
+        return (FolderIdentity.isOfThisFormat(this) ? shape() : Optional.<ClusterShape>empty())
+                .map(shape -> shape.renumber(named))
+                .filter(peers -> peers.get(self.number()).id().equals(self))
+                .orElse(named);
     }
 
     public void save(ClusterShape shape) throws IOException {

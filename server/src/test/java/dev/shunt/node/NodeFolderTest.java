@@ -10,6 +10,7 @@ import dev.shunt.testing.Shapes;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
 import dev.shunt.transport.Founding;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -169,6 +170,21 @@ class NodeFolderTest {
 
         assertThatThrownBy(() -> folder.claim(first)).hasMessageContaining("without --first-start");
         assertThat(folder.claim(settings(path, "a", 0))).isEqualTo(FOUNDING);
+    }
+
+    @Test
+    void peersKeepTheirNumbersWhenAJoinerIsLeftOut(@TempDir Path path) throws IOException {
+        NodeFolder folder = used(path, "a");
+        ClusterShape grown = Shapes.onHosts("a")
+                .withJoiner(new Peer(new NodeId(1), "b", "b", 1))
+                .withJoiner(new Peer(new NodeId(2), "c", "c", 1));
+        folder.save(grown);
+        Peer founder = grown.peers().getFirst();
+        List<Peer> moved = List.of(founder, new Peer(new NodeId(1), "d", "d", 1));
+
+        assertThat(folder.renumber(List.of(founder, new Peer(new NodeId(1), "c", "c", 1)), founder.id()))
+                .containsExactly(founder, grown.peers().getLast());
+        assertThat(folder.renumber(moved, founder.id())).isEqualTo(moved);
     }
 
     private static NodeFolder used(Path path, String hosts) throws IOException {

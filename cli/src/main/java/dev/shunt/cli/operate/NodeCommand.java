@@ -2,6 +2,7 @@ package dev.shunt.cli.operate;
 
 import dev.shunt.cli.common.Exit;
 import dev.shunt.node.Node;
+import dev.shunt.node.NodeFolder;
 import dev.shunt.node.NodeSettings;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.topology.ClusterShape;
@@ -130,7 +131,8 @@ public final class NodeCommand implements Callable<Integer> {
         if (founderCount < 1 || founderCount > peers.size()) {
             throw new IllegalArgumentException("--founders must be from 1 to the number of --peers");
         }
-        List<Peer> known = IntStream.range(0, peers.size()).mapToObj(this::peer).toList();
+        List<Peer> named = IntStream.range(0, peers.size()).mapToObj(this::peer).toList();
+        List<Peer> known = new NodeFolder(folder).renumber(named, new NodeId(id));
         var founding = new ClusterShape(
                 cluster, known.subList(0, founderCount), shards.orElse(DEFAULT_SHARDS_PER_NODE * founderCount));
         Node.run(
