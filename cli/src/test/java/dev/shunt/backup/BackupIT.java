@@ -218,6 +218,32 @@ class BackupIT {
     }
 
     @Test
+    void aClusterInMidRestoreTakesNoWriteAndNoEditButTheOneThatEndsIt() throws Exception {
+        succeed(original.shunt("backup", backup()));
+
+        try (LocalCluster restored = emptyCluster();
+                var client = new AdminClient(ClusterUrl.parse(restored.url()))) {
+            var interrupted = new RestoreRun(client, new BackupFolder(Path.of(backup())), line -> {
+                if (line.startsWith("Filling")) {
+                    throw new CancellationException(line);
+                }
+            });
+            assertThatThrownBy(() -> interrupted.restore(1)).hasMessageStartingWith("Filling");
+            String update = "UPDATE bulk SET note = 'newer' WHERE id = 0";
+            String more = GraphFolder.asOneScript(client.liveSources()) + "CREATE TABLE fresh (id INT);";
+
+            assertThatThrownBy(() -> execute(restored, update)).hasMessageContaining("marks a restore as unfinished");
+            assertThat(restored.shunt("apply", restored.graph(more).toString(), "--yes")
+                            .err())
+                    .contains("marks a restore as unfinished");
+
+            restored.apply(more.replaceAll("CREATE TABLE shunt_[^;]*;", ""), "--allow-data-loss", "--overwrite");
+            execute(restored, update);
+            assertThat(restored.shunt("restore", backup()).err()).contains("not empty");
+        }
+    }
+
+    @Test
     void aClusterIsNotBackedUpUntilItsRestoreHasEnded() throws Exception {
         succeed(original.shunt("backup", backup()));
         Path second = folder.resolve("second");

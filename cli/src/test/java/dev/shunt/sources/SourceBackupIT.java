@@ -2,11 +2,16 @@ package dev.shunt.sources;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.admin.FileBackup;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.backup.BackupFolder;
+import dev.shunt.backup.BackupRun;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Repeater;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -100,6 +105,32 @@ class SourceBackupIT {
             restored.declare(sources);
             restored.await("orders", State.STREAMING, "");
             assertThat(restored.query("TABLE orders")).isEqualTo(upstream.query("TABLE orders"));
+        }
+    }
+
+    @Test
+    void aBackupThatIsRunAgainDropsTheSlotsOfOneThatWasKilled() throws Exception {
+        Path backup = folder.resolve("backup");
+        try (var upstream = new Upstream();
+                SourceRig original = rig("original", 1)) {
+            upstream.execute(GRAPH);
+            original.cluster.apply(GRAPH);
+            original.declare(Map.of("orders", upstream.source(Optional.empty(), "orders")));
+            original.await("orders", State.STREAMING, "");
+            var killed = new BackupRun(original.admin, new BackupFolder(backup), line -> {
+                throw new InternalError(line);
+            });
+            assertThatThrownBy(() -> killed.takeFiles(1, true, Optional.empty()))
+                    .hasMessageContaining("shunt_backup_");
+            String slots = "SELECT 1 FROM pg_replication_slots WHERE slot_name LIKE 'shunt_backup_%s%%'"
+                    .formatted(Files.readString(backup.resolve(FileBackup.UNFINISHED)));
+            assertThat(upstream.query(slots)).hasSize(1);
+
+            assertThat(original.cluster
+                            .shunt("backup", backup.toString(), "--files", "--keep-slots")
+                            .exit())
+                    .isZero();
+            assertThat(upstream.query(slots)).isEmpty();
         }
     }
 

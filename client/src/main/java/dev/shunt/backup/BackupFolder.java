@@ -13,10 +13,15 @@ import java.io.OutputStream;
 import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.DirectoryStream;
+import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.nio.file.StandardOpenOption;
+import java.nio.file.attribute.PosixFileAttributeView;
+import java.nio.file.attribute.PosixFileAttributes;
+import java.nio.file.attribute.PosixFilePermission;
 import java.nio.file.attribute.PosixFilePermissions;
 import java.security.DigestOutputStream;
 import java.util.Collections;
@@ -83,11 +88,38 @@ public final class BackupFolder {
             new BackupFolder(earlier.get()).readChecksums();
         }
         if (!Files.exists(path.resolve(FileBackup.UNFINISHED)) || Files.exists(path.resolve(CHECKSUMS))) {
+            boolean isNew = !Files.exists(path);
             claim();
+            if (isNew) {
+                openToWritersOfTheParent();
+            }
         }
         Files.writeString(path.resolve(FileBackup.UNFINISHED), id);
         return new FileBackup.Target(
                 id, absolutePath(), earlier.map(other -> other.toAbsolutePath().toString()));
+    }
+
+    /** The nodes may run as another user, who has been given the parent, as its owner or through its group. */
+    private void openToWritersOfTheParent() throws IOException {
+        PosixFileAttributes parent = Files.readAttributes(path.toAbsolutePath().getParent(), PosixFileAttributes.class);
+        PosixFileAttributeView own =
+                Files.getFileAttributeView(path, PosixFileAttributeView.class, LinkOption.NOFOLLOW_LINKS);
+        try {
+            if (parent.permissions().contains(PosixFilePermission.GROUP_WRITE)
+                    && !parent.permissions().contains(PosixFilePermission.OTHERS_WRITE)) {
+                own.setGroup(parent.group());
+                own.setPermissions(PosixFilePermissions.fromString("rwxrwx---"));
+            }
+            own.setOwner(parent.owner());
+        } catch (FileSystemException _) {
+            // Only root may give a folder away. A node that cannot enter it says so.
+        }
+    }
+
+    /** The id of the backup that has last begun here, and has not finished. */
+    Optional<String> unfinishedBackup() throws IOException {
+        Path note = path.resolve(FileBackup.UNFINISHED);
+        return Files.exists(note) ? Optional.of(Files.readString(note)) : Optional.empty();
     }
 
     String absolutePath() {
@@ -142,6 +174,7 @@ public final class BackupFolder {
                         .collect(Collectors.joining("\n")));
         syncFolder();
         Files.move(path.resolve(unfinished), path.resolve(CHECKSUMS), StandardCopyOption.ATOMIC_MOVE);
+        created.add(path.resolve(CHECKSUMS));
         syncFolder();
         Files.deleteIfExists(path.resolve(FileBackup.UNFINISHED));
     }

@@ -39,8 +39,8 @@ public final class BackupRun {
     /** The cluster may lack rows, views, users or sources, so a copy of it must not pass for a backup. */
     public static final class UnfinishedRestore extends IOException {
         UnfinishedRestore(String marker) {
-            super(("No backup was made: a restore is unfinished, as the table %s shows. Run that restore again.%n"
-                            + "But if the cluster has been in use since, that would undo its writes: drop the table instead.")
+            super(("No backup was made: a restore is unfinished, as the table %s shows. Run that restore again,"
+                            + " or drop the table to keep the cluster as it is.")
                     .formatted(marker));
         }
     }
@@ -68,7 +68,9 @@ public final class BackupRun {
 
     /** Has the nodes copy the runs that the {@code earlier} backup lacks. If it fails, it leaves them for the next try. */
     public Manifest takeFiles(int jobsPerNode, boolean keepSlots, Optional<Path> earlier) throws IOException {
+        Optional<String> interrupted = folder.unfinishedBackup();
         target = Optional.of(folder.claimForNodes(id, earlier));
+        interrupted.filter(_ -> keepSlots).ifPresent(this::dropSlotsOf);
         return run(jobsPerNode, keepSlots);
     }
 
@@ -77,12 +79,13 @@ public final class BackupRun {
             // A slot is confirmed only up to what has committed, so copies made before the point cannot be past it.
             Backup.Slots slots =
                     keepSlots ? cluster.keepSlots(new Backup.KeepSlots(id, true)) : new Backup.Slots(Map.of());
+            slots.copies().values().forEach(slot -> commentary.accept("Made slot %s.".formatted(slot)));
             Manifest manifest = persist(jobsPerNode, slots);
             folder.finish(manifest, cluster.history());
             return manifest;
         } catch (IOException | RuntimeException failure) {
             if (keepSlots) {
-                dropSlots();
+                dropSlotsOf(id);
             }
             folder.discard();
             throw failure;
@@ -170,12 +173,12 @@ public final class BackupRun {
         }
     }
 
-    private void dropSlots() {
+    private void dropSlotsOf(String backup) {
         try {
-            cluster.keepSlots(new Backup.KeepSlots(id, false));
+            cluster.keepSlots(new Backup.KeepSlots(backup, false));
         } catch (RuntimeException failure) {
             commentary.accept(
-                    "Drop any slots named shunt_backup_%s_* yourself: %s".formatted(id, failure.getMessage()));
+                    "Drop any slots named shunt_backup_%s_* yourself: %s".formatted(backup, failure.getMessage()));
         }
     }
 }

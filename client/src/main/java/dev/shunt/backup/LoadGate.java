@@ -1,5 +1,6 @@
 package dev.shunt.backup;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.algebra.SourceFile;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -18,7 +19,7 @@ record LoadGate(String name, Map<String, String> columnLists) {
 
     static LoadGate of(Manifest manifest) {
         return new LoadGate(
-                "shunt_loading_" + manifest.id(),
+                Backup.RESTORE_GATE_PREFIX + manifest.id(),
                 Jobs.columnLists(manifest.contents().graph()));
     }
 

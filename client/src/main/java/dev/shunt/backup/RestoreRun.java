@@ -24,6 +24,8 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -77,10 +79,11 @@ public final class RestoreRun {
         if (findMarker().isPresent()) {
             cluster.status().migration().ifPresent(running -> cluster.follow(running, _ -> {}));
             liveMarker = findMarker();
-            if (liveMarker.isEmpty()) {
+            if (liveMarker.isEmpty() && namesIn(cluster.liveSources()).equals(namesIn(contents.graph()))) {
                 // That migration was the earlier run's last step.
                 return manifest;
             }
+            checkNothingWasAdded();
         }
         StatusApi.Status status = cluster.status();
         if (liveMarker.isEmpty()
@@ -97,8 +100,11 @@ public final class RestoreRun {
             } catch (Refused unfilled) {
                 loadThroughViews(unfilled, status, jobsPerNode);
             }
-            restoreUsers();
+        } else if (!namesIn(cluster.liveSources()).equals(namesIn(with(contents.graph(), marker)))) {
+            throw new Refused(
+                    "A source was declared before the rows and views were restored. Remove it, and restore again.");
         }
+        restoreUsers();
         checkNotTakenOver();
         cluster.restoreSources(new Backup.RestoreSources(contents.sources(), contents.tables(), manifest.slots()))
                 .changes()
@@ -111,6 +117,23 @@ public final class RestoreRun {
         return cluster.liveSources().stream()
                 .filter(file -> file.path().equals(marker.path()))
                 .findFirst();
+    }
+
+    /** Earlier releases took anybody's migrations in mid-restore. */
+    private void checkNothingWasAdded() throws Refused {
+        SortedSet<String> added = namesIn(cluster.liveSources());
+        added.removeAll(namesIn(with(contents.graph(), marker, gate.definition())));
+        if (!added.isEmpty()) {
+            throw new Refused(("The cluster has %s, which a restore would drop, so nothing was restored."
+                            + " Start a new one for the backup.")
+                    .formatted(added));
+        }
+    }
+
+    private static SortedSet<String> namesIn(List<SourceFile> graph) {
+        return WrittenDefinition.allIn(graph).stream()
+                .map(WrittenDefinition::name)
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     /** For the steps that the cluster does not fence itself. */

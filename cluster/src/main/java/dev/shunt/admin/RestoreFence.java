@@ -33,6 +33,24 @@ public final class RestoreFence {
         return !token.startsWith(PREFIX) || live.sources().stream().anyMatch(file -> token.startsWith(prefixFor(file)));
     }
 
+    /**
+     * Why a migration with this token may not lead to that version. A restore would undo anybody else's edits, so those must
+     * end it, by dropping its tables. Nor may they bring one of those back.
+     */
+    public static Optional<String> refusalOfEdits(String token, GraphVersion next) {
+        return next.catalog().tables().keySet().stream()
+                .filter(table -> Backup.isRestoreMarker(table) || Backup.isRestoreGate(table))
+                .findFirst()
+                .filter(_ -> !token.startsWith(Backup.RESTORE_TOKEN_PREFIX))
+                .map(table -> "Nothing was changed: %s.".formatted(unfinished(table)));
+    }
+
+    public static String unfinished(String table) {
+        return ("the table %s marks a restore as unfinished. Run shunt restore again; or, to keep the cluster as it is,"
+                        + " apply its graph without any %s* or %s* table")
+                .formatted(table, Backup.RESTORE_MARKER_PREFIX, Backup.RESTORE_GATE_PREFIX);
+    }
+
     private static String prefixFor(SourceFile marker) {
         return PREFIX + Expectation.fingerprintOf(List.of(marker)) + "-";
     }

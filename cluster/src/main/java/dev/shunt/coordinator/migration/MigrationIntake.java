@@ -164,7 +164,9 @@ public final class MigrationIntake {
 
     /** A plan that has been carried out already has nothing left to do, and so is not stale. */
     private static Optional<String> whyUnintended(ApplyRequest request, PlannedChange planned, Journal journal) {
-        return Retractions.refusal(request, planned, journal)
+        return RestoreFence.refusalOfEdits(request.token(), planned.plan().next())
+                .filter(_ -> !planned.edits().isEmpty())
+                .or(() -> Retractions.refusal(request, planned, journal))
                 .or(() -> request.expected()
                         .filter(_ -> !planned.plan().tables().isEmpty())
                         .filter(expected -> LaterEdits.overlap(expected, planned.requested(), journal))

@@ -76,6 +76,7 @@ public final class WriteIntake {
     private final LockedKeys lockedKeys;
     private final EndingMigrations endings;
     private final FollowedTables followedTables;
+    private final RestoredTables restoredTables = new RestoredTables();
     private final Acknowledgements acknowledgements;
     private final PollingLoads polling = new PollingLoads();
     private final List<Waiting> queue = new ArrayList<>();
@@ -106,7 +107,9 @@ public final class WriteIntake {
     /** The part enters the log only while {@code isLeased}. */
     public CompletableFuture<WriteResult> submit(WritePart part, BooleanSupplier isLeased) {
         // Each is checked alone, or it would take its whole batch with it.
-        Optional<String> refusal = term.tooNew(part).or(() -> followedTables.refusalOf(part));
+        Optional<String> refusal = term.tooNew(part)
+                .or(() -> followedTables.refusalOf(part))
+                .or(() -> restoredTables.refusalOf(part, term.state().journal().live()));
         if (refusal.isPresent()) {
             return CompletableFuture.failedFuture(new SqlException(SqlState.FEATURE_NOT_SUPPORTED, refusal.get()));
         }

@@ -243,6 +243,8 @@ public record SourceRecord(
         });
         var draft = new RecordDraft(this);
         draft.columnNames = names;
+        // A reset gave up the rows of the cluster that was saved, and not those of a restored one.
+        draft.wasReset = false;
         draft.staleRows = staleRows.map(stale -> stale.renumber(ids));
         draft.inexactColumns = inexactColumns.map(byTable -> Target.renumber(byTable, ids));
         draft.connectorSettings = Optional.empty();

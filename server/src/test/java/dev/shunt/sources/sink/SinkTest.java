@@ -35,6 +35,13 @@ class SinkTest {
     }
 
     @Test
+    void aResetThatWasUnderWayAtABackupGivesUpNoRestoredRow() {
+        SourceRecord saved = register.read("feed").record().orElseThrow().reset();
+
+        assertThat(saved.restoredInto(Map.of()).wasReset()).isFalse();
+    }
+
+    @Test
     void aRunThatWasTakenOverCommitsNothingEvenBeforeItsSuccessorHas() {
         Sink zombie = claim(register.read("feed"));
         put(zombie, 1, 10);
