@@ -230,7 +230,7 @@ public final class WriteIntake {
                     point,
                     waiting.part.load().isPresent(),
                     // Beside the whole loads there may be two parts of a large one.
-Math.max(wholeLoadRows(), (term.ledger().unpublishedFiledRows() + filedRowsInFlight) * 2 / 3),
+                    Math.max(wholeLoadRows(), (term.ledger().unpublishedFiledRows() + filedRowsInFlight) * 2 / 3),
                     loadsWait,
                     waiting.result);
         } else {
@@ -291,7 +291,10 @@ Math.max(wholeLoadRows(), (term.ledger().unpublishedFiledRows() + filedRowsInFli
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();
-            if (!copies.areKnown(next.part) || !next.isLeased.getAsBoolean() || isHeldBackByLargeLoad(next) || isDeferred(next)) {
+            if (!copies.areKnown(next.part)
+                    || !next.isLeased.getAsBoolean()
+                    || isHeldBackByLargeLoad(next)
+                    || isDeferred(next)) {
                 continue;
             }
             Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);

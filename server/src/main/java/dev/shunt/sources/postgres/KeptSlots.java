@@ -39,7 +39,10 @@ public final class KeptSlots {
         }
     }
 
-    /** Without a copy it names a slot that does not exist, and so stops until it is reset. */
+    /**
+     * Without a copy it names a slot that does not exist, and so stops until it is reset. One that had yet to copy a table would
+     * just make that slot. So it claims no table, and stops at one that has rows.
+     */
     public static SourceRecord restore(
             String source, SourceRecord saved, Map<Integer, Integer> ids, Backup.Slots slots) {
         return saved.translate(
@@ -49,7 +52,9 @@ public final class KeptSlots {
                                 .getOrDefault(
                                         position.slot(), Position.first(source).slot()),
                         position.lsn(),
-                        Target.renumber(position.withoutColumnFills().tables(), ids),
+                        position.hasFollowed() || slots.copies().containsKey(position.slot())
+                                ? Target.renumber(position.withoutColumnFills().tables(), ids)
+                                : Map.of(),
                         position.timeline(),
                         position.last(),
                         position.places()));
