@@ -7,6 +7,7 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.session.FakeDatabase;
 import dev.shunt.sources.Sources;
 import dev.shunt.value.RowCursor;
@@ -36,7 +37,7 @@ class SinkTest {
 
     @Test
     void aResetThatWasUnderWayAtABackupGivesUpNoRestoredRow() {
-        SourceRecord saved = register.read("feed").record().orElseThrow().reset();
+        SourceRecord saved = register.read("feed").record().orElseThrow().reset(Catalog.EMPTY);
 
         assertThat(saved.restoredInto(Map.of()).wasReset()).isFalse();
     }
