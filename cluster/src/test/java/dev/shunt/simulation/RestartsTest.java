@@ -75,7 +75,9 @@ class RestartsTest implements Observer {
         MigrationReport hold = rehearsal
                 .await(cluster.operator.begin(cluster.audits.migrations().live(), options))
                 .orElseThrow();
-        assertThat(journal().running(hold.id())).isPresent();
+        assertThat(steps)
+                .anyMatch(step -> step instanceof Step.BeginMigration begin
+                        && begin.migration().id() == hold.id());
 
         world.runUntil("the view's return", Calm.PATIENCE, () -> setAside().isEmpty());
 
