@@ -91,6 +91,14 @@ class DeclarationsIT {
     }
 
     @Test
+    void soItIsIfTheBaseFindsTheSameFile() throws IOException {
+        Path project = folder(GRAPH, SINK);
+        Path old = Files.writeString(project.resolve("old.sql"), GRAPH);
+        succeed(project.resolve("graph.sql"), "--base", old.toString());
+        assertThat(sinks()).containsExactly("out");
+    }
+
+    @Test
     void aQueuedMigrationKeepsItsOwnSourceThroughARestartAndSparesALaterOne() throws IOException {
         long hold = hold(GRAPH.replace("FROM a", "FROM a WHERE id > 1"));
         Path slow = folder(GRAPH.replace("FROM a", "FROM a WHERE id > 2"), source("a", "a"));

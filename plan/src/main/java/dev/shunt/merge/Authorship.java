@@ -3,6 +3,8 @@ package dev.shunt.merge;
 import dev.shunt.sql.text.DefinitionEdit;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -16,7 +18,8 @@ import java.util.regex.Pattern;
 /** Who changed which definition, as far as the cluster remembers. */
 public final class Authorship {
     private static final Duration RECENT = Duration.ofDays(14);
-    private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+|[-+*/%<>=!|]+");
+    private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+|[-+*/%<>=!|~^&#@?]+");
+    private static final Pattern TOKEN = Pattern.compile("'[^']*'|\"[^\"]*\"|" + WORD.pattern() + "|\\S");
     private static final int MOST_NAMES = 8;
 
     private final List<PastMigration> newestFirst;
@@ -108,8 +111,9 @@ public final class Authorship {
         List<String> became = wordsOf(earlier.sqlAfter());
         Map<String, Integer> theirs = gains(was, became);
         if (theirs.isEmpty()) {
-            // It only moved words or parentheses, as from a - b to b - a, so counting cannot show that it is kept.
-            return !withoutBlanks(earlier.sqlBefore()).equals(withoutBlanks(earlier.sqlAfter()));
+            // It only moved words or changed punctuation, as from a - b * c to (a - b) * c, so counting cannot show
+            // that it is kept.
+            return Collections.indexOfSubList(tokensOf(edit.sqlAfter()), changedPartOf(earlier)) < 0;
         }
         Map<String, Integer> own = gains(wordsOf(edit.sqlBefore()), wordsOf(edit.sqlAfter()));
         Map<String, Integer> beyond = gains(became, wordsOf(edit.sqlAfter()));
@@ -118,8 +122,21 @@ public final class Authorship {
                         && word.getValue() * beyond.getOrDefault(word.getKey(), 0) < 0);
     }
 
-    private static String withoutBlanks(Optional<String> sql) {
-        return sql.orElse("").replaceAll("\\s", "");
+    /** The new text from its first changed token to its last, with one more at each end. Empty if only the layout has changed. */
+    private static List<String> changedPartOf(DefinitionEdit edit) {
+        List<String> was = tokensOf(edit.sqlBefore());
+        List<String> became = tokensOf(edit.sqlAfter());
+        int start = Arrays.mismatch(was.toArray(), became.toArray());
+        int end = became.size()
+                - Arrays.mismatch(was.reversed().toArray(), became.reversed().toArray());
+        return start < 0
+                ? List.of()
+                : became.subList(
+                        Math.max(0, Math.min(start, end) - 1), Math.min(became.size(), Math.max(start, end) + 1));
+    }
+
+    private static List<String> tokensOf(Optional<String> sql) {
+        return TOKEN.matcher(sql.orElse("")).results().map(MatchResult::group).toList();
     }
 
     /** For each word whose count differs, how many more of it the second text has. */

@@ -197,6 +197,27 @@ class MergeTest {
                 .hasMessageContaining("both edited t");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+  id - v * 2 > 0  | (id - v) * 2 > 0
+  v::text ~ '1'   | v::text ~~ '1'
+  v::text = 'a b' | v::text = 'a  b'
+  v::text = 'a,b' | v::text = 'a.b'
+  """)
+    void withoutABaseAColleaguesPunctuationMustStay(String was, String became) {
+        String base = BASE.replace("id > 100", was);
+        String bobs = BASE.replace("id > 100", became);
+        var history = new Authorship(List.of(new PastMigration(2, "bob", 0, Optional.empty(), editsOf(base, bobs))), 0);
+        Function<String, Merge> addingAColumn = from -> {
+            String anns = from.replace("id FROM t WHERE", "id, abs(v) FROM t WHERE");
+            return new Merge(text(bobs), Optional.of(text(anns)), Edits.untracked(editsOf(bobs, anns)), history);
+        };
+
+        assertThatThrownBy(() -> addingAColumn.apply(base).requireNoneUndoneBut("ann"))
+                .hasMessageContaining("migration 2 by bob");
+        addingAColumn.apply(bobs).requireNoneUndoneBut("ann");
+    }
+
     private Merge tracked(String bobs, String anns, boolean overwrite) {
         return merge(bobs, anns, new Edits(editsOf(BASE, anns), true, overwrite, List.of()));
     }

@@ -68,8 +68,11 @@ final class MergeFlags {
         if (base.isPresent()) {
             GraphInput old = GraphInput.readEarlier(base.get(), client::liveSources);
             Declarations before = ShuntToml.beside(old.folder()).declarations().orElse(Declarations.NONE);
-            return new Scope(
-                    since(old.sources(), input, List.of()), Optional.empty(), FolderDeclarations.since(before, wanted));
+            // Today's file says nothing of what was declared then.
+            FolderDeclarations declarations = ShuntToml.isShared(old.folder(), input.folder())
+                    ? new FolderDeclarations(wanted, Optional.empty(), true, List.of())
+                    : FolderDeclarations.since(before, wanted);
+            return new Scope(since(old.sources(), input, List.of()), Optional.empty(), declarations);
         }
         Optional<Tracker> tracker = Tracker.find(input, client);
         Optional<BaseFile.Contents> own = tracker.map(

@@ -43,13 +43,25 @@ record ShuntToml(Budget budget, Optional<Declarations> declarations) {
 
     /** From the file in the graph's folder, or else the one next to that folder. */
     static ShuntToml beside(Path graph) throws IOException {
+        Optional<Path> file = fileBeside(graph);
+        return file.isPresent() ? Reader.read(file.get()) : ABSENT;
+    }
+
+    /** Whether two graphs' folders have one file between them, as when an old manifest lies in today's project. */
+    static boolean isShared(Path one, Path other) throws IOException {
+        Optional<Path> first = fileBeside(one);
+        Optional<Path> second = fileBeside(other);
+        return first.isPresent() && second.isPresent() && Files.isSameFile(first.get(), second.get());
+    }
+
+    private static Optional<Path> fileBeside(Path graph) throws IOException {
         Optional<Path> file = Stream.of(graph.resolve(NAME), graph.resolve("..").resolve(NAME))
                 .filter(path -> Files.isRegularFile(path) || Files.isSymbolicLink(path))
                 .findFirst();
         if (file.isPresent() && !Files.exists(file.get())) {
             throw GraphFolder.brokenLink(file.get());
         }
-        return file.isPresent() ? Reader.read(file.get()) : ABSENT;
+        return file;
     }
 
     Optional<Map<String, SourceSpec>> sources() {

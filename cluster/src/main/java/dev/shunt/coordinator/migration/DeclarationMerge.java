@@ -52,7 +52,7 @@ public record DeclarationMerge(Journal journal, Declarations live, MergeDeclarat
                             last.map(report -> " It was changed in %s.".formatted(inWords(report)))
                                     .orElse("")));
         } else if (request.baseIsUnknown() && edit.fingerprint().isEmpty()) {
-            why = Optional.of("shunt.toml lacks %s, and the folder's base is too old to tell whether you removed it."
+            why = Optional.of("shunt.toml lacks %s, and the folder's base does not tell whether you removed it."
                     .formatted(edit.label()));
         } else {
             why = last.filter(report -> !report.author().equals(request.author()))
