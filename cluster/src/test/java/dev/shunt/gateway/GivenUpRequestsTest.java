@@ -80,10 +80,17 @@ class GivenUpRequestsTest implements CallsOnly {
 
     @Test
     void anErrorComesOnlyOnceNoTryCanActAnyMore() {
-        coordinator = _ -> CompletableFuture.failedFuture(new TransportException("it is cut off"));
+        var reply = new CompletableFuture<Void>();
+        coordinator = _ -> {
+            // After two renewals, the lease outlasts a command's patience.
+            if (sent.size() == 3) {
+                reply.completeExceptionally(new TransportException("it is cut off"));
+            }
+            return reply;
+        };
 
         assertThat(failureOf(this::changeOwnPassword)).isEqualTo(SqlState.OUTCOME_UNKNOWN);
-        assertThat(leaseOf(sent.getLast()).untilNanos()).isLessThanOrEqualTo(System.nanoTime());
+        assertThat(((Lease) sent.getLast()).untilNanos()).isLessThanOrEqualTo(System.nanoTime());
     }
 
     @Test

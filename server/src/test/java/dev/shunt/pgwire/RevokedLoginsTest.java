@@ -1,5 +1,8 @@
 package dev.shunt.pgwire;
 
+import dev.shunt.value.SqlState;
+import dev.shunt.value.SqlException;
+import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.shunt.pgwire.ServerRig.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,6 +35,26 @@ class RevokedLoginsTest {
             assertThat(outcome(ana, "TABLE item")).isEqualTo("ok");
             known = WITH_NEW_PASSWORD;
             assertThat(outcome(ana, "TABLE item")).isEqualTo("28000");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A node that is cut off gives its status to the users that it last knew", withExceptions = AssertionError.class)
+    void aNodeThatCannotConfirmAUserGivesItNoStatus() throws SQLException {
+        var cutOff = new UserSource() {
+            @Override
+            public Users noOlderThan(Duration age) {
+                return BEFORE;
+            }
+
+            @Override
+            public void confirm(Duration age, Duration patience) {
+                throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "no coordinator is in touch");
+            }
+        };
+        try (var rig = new ServerRig(cutOff, Optional.empty(), 50);
+                Connection ana = rig.connect(AS_ANA)) {
+            assertThat(outcome(ana, "CALL shunt.status('{}')")).isNotEqualTo("ok");
         }
     }
 
