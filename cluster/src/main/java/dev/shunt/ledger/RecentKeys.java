@@ -79,8 +79,13 @@ final class RecentKeys {
 
     /** A read from further back than is remembered counts as a conflict. */
     boolean conflictsWith(KeysRead reads) {
+        return conflicting(reads).findAny().isPresent();
+    }
+
+    /** The writes that may have changed one of these keys since it was read. */
+    Stream<Written> conflicting(KeysRead reads) {
         if (reads.tables().isEmpty()) {
-            return false;
+            return Stream.empty();
         }
         var readAt = new Long2LongOpenHashMap(reads.hashes().length);
         readAt.defaultReturnValue(Long.MAX_VALUE);
@@ -88,8 +93,8 @@ final class RecentKeys {
             readAt.mergeLong(reads.hashes()[i], reads.readAt()[i], Math::min);
         }
         return reads.tables().stream()
-                .anyMatch(read -> after(read.earliest(), read.bounds())
-                        .anyMatch(write -> !read.listed() || mayHaveChanged(write, readAt)));
+                .flatMap(read -> after(read.earliest(), read.bounds())
+                        .filter(write -> !read.listed() || mayHaveChanged(write, readAt)));
     }
 
     /** Those of each table after its point, perhaps with others. */

@@ -56,6 +56,7 @@ final class Transactions {
     private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
     private final SourceOffsets sourceOffsets;
     private Optional<LargeLoad> largeLoad;
+    private int featureLevel;
 
     Transactions(Saved saved) {
         backlog = new Backlog(saved.backlog);
@@ -97,6 +98,7 @@ final class Transactions {
     }
 
     void setFeatureLevel(int level) {
+        featureLevel = level;
         recentKeys.setFeatureLevel(level);
         recentDeletions.setFeatureLevel(level);
     }
@@ -264,7 +266,11 @@ final class Transactions {
         }
         staged.remove(id);
         Deletions deletions = part.commitIf().get().deletions();
-        if (recentDeletions.conflictsWith(deletions.counted())) {
+        boolean doubted = recentDeletions.conflictsWith(deletions.counted());
+        boolean miscounted = doubted
+                && featureLevel >= 5
+                && new Recounts(recentKeys, recentDeletions).wouldMislead(deletions.counted());
+        if (doubted && !miscounted) {
             // Its load stays open, for the next try.
             outcomes.remember(id, new Outcome.Recount());
             return new WriteResult.Decided(new Outcome.Recount());
@@ -273,8 +279,11 @@ final class Transactions {
                 && !(loads.close(part.load().get().load())
                         && part.load().get().files().allMatch(durable));
 
-        Outcome outcome =
-                lost ? new Outcome.LoadLost() : decide(blocks, part.commitIf().get(), liveTables, step.largeRows());
+        Outcome outcome = lost
+                ? new Outcome.LoadLost()
+                : miscounted
+                        ? new Outcome.Conflict()
+                        : decide(blocks, part.commitIf().get(), liveTables, step.largeRows());
         if (outcome instanceof Outcome.Committed(CommitPoint point)
                 && !deletions.keys().bounds().isEmpty()) {
             recentDeletions.add(point, deletions.keys());

@@ -10,6 +10,7 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Deletions;
+import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
@@ -122,6 +123,44 @@ class LoadsTest {
                 .isEqualTo(new Outcome.Recount());
         assertThat(commit(ChangeBlock.EMPTY, deleting(keys(true, 2), read(TABLE, 2), load)))
                 .isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void aCountedRowThatIsKnownToHaveBeenDeletedIsNotCountedAgain() {
+        reachLevelFive();
+        commit(ChangeBlock.EMPTY, deleting(keys(true, 1), KeysRead.NONE, Optional.empty()));
+
+        assertThat(commit(ChangeBlock.EMPTY, deleting(keys(true, 1), read(TABLE, 1), Optional.empty())))
+                .isEqualTo(new Outcome.Conflict());
+    }
+
+    @Test
+    void oneWithinAPurgesBoundsIsCountedAgainUnlessItsKeyWasWrittenSince() {
+        reachLevelFive();
+        commit(ChangeBlock.EMPTY, deleting(keys(false, 0, 9), KeysRead.NONE, Optional.empty()));
+        WritePart.Conditions counted = deleting(keys(true, 1), read(TABLE, 1), Optional.empty());
+        assertThat(commit(ChangeBlock.EMPTY, counted)).isEqualTo(new Outcome.Recount());
+
+        commitRow(KeysRead.NONE);
+        assertThat(commit(ChangeBlock.EMPTY, counted)).isEqualTo(new Outcome.Conflict());
+    }
+
+    @Test
+    void countsThatAreTooManyToListAreCountedAgainUnlessADeletedKeyWasWrittenSince() {
+        reachLevelFive();
+        commit(ChangeBlock.EMPTY, deleting(keys(true, 1), KeysRead.NONE, Optional.empty()));
+        var wholeTable = new KeysRead.OfTable(KeyBounds.ofWholeTable(TABLE), CommitPoint.START, false);
+        WritePart.Conditions counted = deleting(
+                keys(false, 0, 9), new KeysRead(List.of(wholeTable), new long[0], new long[0]), Optional.empty());
+        assertThat(commit(ChangeBlock.EMPTY, counted)).isEqualTo(new Outcome.Recount());
+
+        commitRow(KeysRead.NONE);
+        assertThat(commit(ChangeBlock.EMPTY, counted)).isEqualTo(new Outcome.Conflict());
+    }
+
+    private void reachLevelFive() {
+        apply(new Step.Reshape(DRAINING));
+        apply(new Step.Reshape(DRAINING.atFeatureLevel(5)));
     }
 
     private static WritePart.Conditions deleting(KeysWritten keys, KeysRead counted, Optional<LoadManifest> load) {

@@ -1,8 +1,5 @@
 package dev.shunt.pgwire;
 
-import dev.shunt.value.SqlState;
-import dev.shunt.value.SqlException;
-import org.junitpioneer.jupiter.ExpectedToFail;
 import static dev.shunt.pgwire.ServerRig.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -11,6 +8,8 @@ import dev.shunt.security.UserChange;
 import dev.shunt.security.UserSource;
 import dev.shunt.security.Users;
 import dev.shunt.security.scram.ScramVerifier;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.time.Duration;
@@ -18,6 +17,7 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevokedLoginsTest {
     private static final String AS_ANA = "user=ana&password=old";
@@ -39,7 +39,9 @@ class RevokedLoginsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "A node that is cut off gives its status to the users that it last knew", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "A node that is cut off gives its status to the users that it last knew",
+            withExceptions = AssertionError.class)
     void aNodeThatCannotConfirmAUserGivesItNoStatus() throws SQLException {
         var cutOff = new UserSource() {
             @Override

@@ -88,6 +88,7 @@ public final class FakeDatabase implements Database {
     private Catalog catalog = Catalog.EMPTY;
     private Catalog recent;
     private Write lastWrite;
+    private int doubts;
     private volatile boolean reserved;
     private volatile List<SetAside> setAside = List.of();
     private Optional<LargeLoad> largeLoad = Optional.empty();
@@ -130,6 +131,11 @@ public final class FakeDatabase implements Database {
 
     public synchronized void beforeCommit(Runnable action) {
         beforeCommit = action;
+    }
+
+    /** As if a purge that is known only by its bounds came before each of the next commits that have counted rows. */
+    public synchronized void doubtCounts(int times) {
+        doubts = times;
     }
 
     public void beforeRow(Runnable action) {
@@ -355,14 +361,19 @@ public final class FakeDatabase implements Database {
             }
         }
         if (write.counts().rows().stream()
-                        .anyMatch(row -> deletedAt.getOrDefault(new Key(row.table(), ByteBuffer.wrap(row.key())), 0L)
-                                > row.readAt().position())
-                || deletedAt.entrySet().stream()
-                        .anyMatch(deleted -> deleted.getValue()
-                                > write.counts()
-                                        .tables()
-                                        .getOrDefault(deleted.getKey().table(), new CommitPoint(position))
-                                        .position())) {
+                .anyMatch(row -> deletedAt.getOrDefault(new Key(row.table(), ByteBuffer.wrap(row.key())), 0L)
+                        > row.readAt().position())) {
+            return new Outcome.Conflict();
+        }
+        if (!write.counts().rows().isEmpty() && doubts-- > 0) {
+            return new Outcome.Recount();
+        }
+        if (deletedAt.entrySet().stream()
+                .anyMatch(deleted -> deleted.getValue()
+                        > write.counts()
+                                .tables()
+                                .getOrDefault(deleted.getKey().table(), new CommitPoint(position))
+                                .position())) {
             return new Outcome.Recount();
         }
         position++;

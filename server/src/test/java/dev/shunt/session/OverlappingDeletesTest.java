@@ -52,6 +52,18 @@ class OverlappingDeletesTest {
         assertThat(ids()).isEqualTo("2");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 1_100_000})
+    void theOtherFailsThoughANewRowHasTheKeyByThen(int bytes) throws SQLException {
+        execute(one, "BEGIN; INSERT INTO item (id, name) VALUES (7, repeat('x', " + bytes + "))");
+        assertThat(delete(one, "1")).isOne();
+        assertThat(delete(two, "1")).isOne();
+        execute(two, "INSERT INTO item (id) VALUES (1)");
+
+        assertThat(outcome(one, "COMMIT")).isEqualTo("40001");
+        assertThat(ids()).isEqualTo("1;2");
+    }
+
     /** The rig grants a lock at once, as the coordinator does after five seconds or in a deadlock. PostgreSQL would wait, and count none. */
     @Test
     @ExpectedToFail(
@@ -187,7 +199,7 @@ class OverlappingDeletesTest {
     @Test
     void itStillDoesNotConflictWithAWriteThatLeavesTheRowThere() throws SQLException {
         execute(one, "BEGIN; DELETE FROM item WHERE id IN (1, 2, 9); INSERT INTO item (id, qty) VALUES (2, 1)");
-        execute(two, "INSERT INTO item (id) VALUES (1); DELETE FROM item WHERE id IN (2, 9)");
+        execute(two, "INSERT INTO item (id) VALUES (1); DELETE FROM item WHERE id = 9");
         execute(two, "INSERT INTO item (id, qty) VALUES (2, 2)");
 
         execute(one, "COMMIT");

@@ -24,7 +24,7 @@ import java.util.stream.IntStream;
  * The rows that a transaction's DELETEs by key have counted, so that no other counts them too.
  *
  * <p>They are locked first, so another DELETE waits, as in PostgreSQL. But a lock can be lost, so the commit also depends on
- * nobody's having deleted them. If the ledger suspects that, they are counted again, and only one that is gone refuses it.
+ * nobody's having deleted them. If the ledger only suspects that, they are counted again, and only one that is gone refuses it.
  */
 final class CountedRows {
     private static final int MOST_COMMITS = 16;
@@ -132,7 +132,11 @@ final class CountedRows {
 
     /** Gives {@link Outcome.Recount}, with nothing committed, if a count has become untrue. */
     Outcome commit(WriteBuffer buffer, List<Catalog.Writable> tables) {
-        boolean holds = buffer.load().isEmpty() || recountListed();
+        // This spares a load its commit. It must not move the counts' points, or the ledger would miss a deletion.
+        boolean holds = buffer.load().isEmpty()
+                || byTable(listed).values().stream()
+                        .allMatch(counts ->
+                                findAll(counts.getFirst().table, keysOf(counts)).isPresent());
         for (int attempt = 1; holds; attempt++) {
             Outcome outcome = buffer.commit(tables, Optional.empty(), counts());
             if (!(outcome instanceof Outcome.Recount) || attempt == MOST_COMMITS) {

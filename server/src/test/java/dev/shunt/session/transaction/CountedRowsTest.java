@@ -22,10 +22,18 @@ class CountedRowsTest {
     private final Store.Table table =
             database.recentCatalog().tables().get("item").store();
     private int rivalWrites;
+    private List<RowChange> changes = List.of(new RowChange(table.id(), KEY, KEY));
 
     @Test
     void itIsCountedAgainUntilItCommits() {
+        database.doubtCounts(10);
         assertThat(delete()).isInstanceOf(Outcome.Committed.class);
+    }
+
+    @Test
+    void butNotIfItWasDeletedFirst() {
+        changes = List.of(RowChange.delete(table.id(), KEY), changes.getFirst());
+        assertThat(delete()).isInstanceOf(Outcome.Conflict.class);
     }
 
     private Outcome delete() {
@@ -43,7 +51,6 @@ class CountedRowsTest {
 
     private void writeAgain() {
         database.beforeCommit(() -> {});
-        List<RowChange> changes = List.of(RowChange.delete(table.id(), KEY), new RowChange(table.id(), KEY, KEY));
         var _ = database.commit(new Write(List.of(), changes, List.of(), Optional.empty()));
         if (rivalWrites++ < 10) {
             database.beforeCommit(this::writeAgain);
