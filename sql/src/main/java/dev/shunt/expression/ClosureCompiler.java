@@ -7,6 +7,7 @@ import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Operands.Fixed;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
@@ -14,6 +15,7 @@ import dev.shunt.value.Type;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Turns an expression into a tree of closures, each specialised to its types and constants. */
 record ClosureCompiler(boolean lenient) {
@@ -51,13 +53,20 @@ record ClosureCompiler(boolean lenient) {
 
     /** A constant that fails is left to fail when, and if, it is reached. One that is huge or has grown is not kept, as there may be many. */
     private static Evaluator fold(Evaluator constant, Operands operands) {
+        List<Object> arguments = operands.evaluators().stream()
+                .map(argument -> argument.evaluate(NO_ROW))
+                .toList();
+        Supplier<Fixed> trial = () -> new Fixed(constant.evaluate(NO_ROW));
         try {
-            Object value = constant.evaluate(NO_ROW);
-            List<Object> arguments = operands.evaluators().stream()
-                    .map(argument -> argument.evaluate(NO_ROW))
-                    .toList();
-            if (!Expressions.isHuge(value)) {
-                return Expressions.outgrows(value, arguments) ? constant : new Fixed(value);
+            // A large value of small arguments would not be kept, so it is neither made nor counted.
+            Fixed result = LongValues.heapBytesOfAll(arguments) < Supervision.LARGE_CHARACTERS
+                    ? Supervision.callWithin(0, trial)
+                    : trial.get();
+            if (result == null) {
+                return constant;
+            }
+            if (!Expressions.isHuge(result.value())) {
+                return Expressions.outgrows(result.value(), arguments) ? constant : result;
             }
             Supervision.nextRow();
             return constant;
