@@ -11,7 +11,6 @@ import java.util.Map;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class FailedOutputIT {
     @TempDir
@@ -39,13 +38,12 @@ class FailedOutputIT {
     }
 
     @Test
-    @ExpectedToFail("plan throws past the code that prints Markdown")
     void badSettingsAreReportedAsMarkdown() throws IOException {
         Files.writeString(graph.resolve("shunt.toml"), "window = 5\n");
 
         assertThat(plan("--format markdown").out())
                 .startsWith("<!-- shunt plan -->")
-                .contains("window");
+                .contains("shunt.toml: a duration");
     }
 
     private LocalCluster.Result plan(String rest) {

@@ -17,6 +17,7 @@ import dev.shunt.value.SqlException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -73,6 +74,18 @@ public final class PlanCommand implements Callable<Integer> {
 
     @Override
     public Integer call() throws IOException {
+        try {
+            return plan();
+        } catch (IOException | RuntimeException failure) {
+            if (format == Format.MARKDOWN) {
+                cluster.say(
+                        PlanMarkdown.ofProblem(Objects.requireNonNullElse(failure.getMessage(), failure.toString())));
+            }
+            throw failure;
+        }
+    }
+
+    private int plan() throws IOException {
         Optional<SavedPlan> saved = SavedPlan.at(graph);
         if (out.isPresent() && (from.isPresent() || saved.isPresent())) {
             throw new IllegalArgumentException("--out saves only a plan that a cluster has just made.");
