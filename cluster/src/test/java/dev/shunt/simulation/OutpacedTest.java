@@ -231,6 +231,8 @@ class OutpacedTest implements Observer {
     /** As a source does, it sends nothing more while one transaction waits. */
     @Test
     void norDoesOneWriterOfBothKinds() {
+        // The build must outlast the wait, or its end would let the writer go before any limit did.
+        cluster.network.chargeFor(request -> request instanceof ToWorker.GrantScans ? ofMillis(100) : Duration.ZERO);
         repeat(() -> world.chance(0.05) ? heavy(20) : ordinary("orders"), ofMillis(200), ordinaryWaits);
         begin(false);
         world.runFor(ofSeconds(40));
