@@ -2,6 +2,7 @@ package dev.shunt.codec;
 
 import dev.shunt.value.Datum;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.Since;
 import java.lang.reflect.Array;
 import java.lang.reflect.Field;
 import java.nio.charset.StandardCharsets;
@@ -59,7 +60,11 @@ public final class ContentHash {
         long hash = shape.name;
         try {
             for (Field field : shape.fields) {
-                hash = mix(hash, of(field.get(record)));
+                Object value = field.get(record);
+                // A release that lacks the component must come to the same hash.
+                if (!Optional.empty().equals(value) || !field.isAnnotationPresent(Since.class)) {
+                    hash = mix(hash, of(value));
+                }
             }
         } catch (IllegalAccessException e) {
             throw new LinkageError("The field was made accessible", e);

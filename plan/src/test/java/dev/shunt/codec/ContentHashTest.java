@@ -2,6 +2,7 @@ package dev.shunt.codec;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.value.Since;
 import java.math.BigDecimal;
 import java.time.DayOfWeek;
 import java.util.LinkedHashMap;
@@ -18,6 +19,21 @@ class ContentHashTest {
     private record Holder(Object first, Object second) {}
 
     private record Other(Object first, Object second) {}
+
+    private interface Earlier {
+        record Entry(long number) {}
+    }
+
+    private interface Later {
+        record Entry(long number, @Since(5) Optional<String> addition) {}
+    }
+
+    @Test
+    void releasesAgreeForAsLongAsAnAdditionIsUnused() {
+        assertThat(ContentHash.of(new Earlier.Entry(1)))
+                .isEqualTo(ContentHash.of(new Later.Entry(1, Optional.empty())))
+                .isNotEqualTo(ContentHash.of(new Later.Entry(1, Optional.of(""))));
+    }
 
     @Test
     void theOrderOfSetsAndMapsAndTheAddressesOfArraysDoNotCount() {
