@@ -9,6 +9,7 @@ import dev.shunt.admin.SourceStatus;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.cli.common.Exit;
+import dev.shunt.cli.track.BaseFile;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Ports;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -151,6 +153,26 @@ class DeclarationsIT {
 
         succeed(folder(TABLES, ""));
         assertThat(sinks()).isEmpty();
+    }
+
+    @Test
+    void anEarlierReleasesBaseKeepsItsFingerprintAndLearnsNothingFalseFromASavedPlan() throws IOException {
+        Path own = folder(GRAPH, source("a", "a"));
+        succeed(own, "--track");
+        BaseFile base = BaseFile.of(own, Optional.empty(), rig.admin.graphId().orElseThrow());
+        base.update(now -> new BaseFile.Contents(now.files(), List.of(), Optional.of("earlier"), Optional.empty()));
+        Path plan = root.resolve("source.plan");
+        with(own, source("a", "a") + source("b", "b"));
+        assertThat(rig.cluster
+                        .shunt("plan", own.toString(), "--out", plan.toString())
+                        .exit())
+                .isZero();
+        succeed(plan);
+
+        succeed(with(own, source("b", "b")), "--overwrite");
+
+        assertThat(sources()).containsExactly("b");
+        assertThat(base.update(now -> now).feeds()).contains("earlier");
     }
 
     private static String source(String table, String topic) {

@@ -152,7 +152,11 @@ final class Applier {
                 CompletableFuture.completedFuture(Optional.empty()),
                 () -> tracker,
                 () -> request.edits().orElseThrow().definitions(),
-                request.declarationEdits().stream().map(Declared::of).toList());
+                // A base that took only these would say that the folder has no others.
+                request.declarationEdits().stream()
+                        .filter(_ -> tracker.filter(Tracker::knowsDeclarations).isPresent())
+                        .map(Declared::of)
+                        .toList());
     }
 
     private int confirmAndRun(PreparedChange change, AdminClient client, ClusterOptions cluster) {

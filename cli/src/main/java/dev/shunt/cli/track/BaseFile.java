@@ -42,7 +42,7 @@ public record BaseFile(Path path) {
 
         /** Empty if it has only {@code feeds}. */
         public Optional<List<Declared>> knownDeclarations() {
-            return feeds.isPresent() ? Optional.empty() : Optional.of(declarations.orElse(List.of()));
+            return declarations.or(() -> feeds.isPresent() ? Optional.empty() : Optional.of(List.of()));
         }
 
         Contents with(List<SourceFile> nowFiles, List<Pending> nowPending) {
@@ -55,17 +55,19 @@ public record BaseFile(Path path) {
                     : knowing(Declared.byLabel(Lists.concatenate(declarations.orElse(List.of()), edits)));
         }
 
-        /** Replaces {@code feeds}, if that is the fingerprint of these. */
+        /** Lists these, if it has only {@code feeds}, and that is their fingerprint. That stays, as the earlier command line reads it. */
         Contents recognizing(Declarations all) {
-            return feeds.filter(known -> known.equals(Expectation.fingerprintOf(
-                            all.sinks().isEmpty() ? List.of(all.sources()) : List.of(all.sources(), all.sinks()))))
+            return feeds.filter(known -> declarations.isEmpty()
+                            && known.equals(Expectation.fingerprintOf(
+                                    all.sinks().isEmpty()
+                                            ? List.of(all.sources())
+                                            : List.of(all.sources(), all.sinks()))))
                     .map(_ -> knowing(all.fingerprints()))
                     .orElse(this);
         }
 
         private Contents knowing(Map<String, String> fingerprints) {
-            return new Contents(
-                    files, pending, Optional.empty(), Optional.of(Declared.between(Map.of(), fingerprints)));
+            return new Contents(files, pending, feeds, Optional.of(Declared.between(Map.of(), fingerprints)));
         }
     }
 

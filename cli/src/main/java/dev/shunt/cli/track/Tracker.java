@@ -45,6 +45,10 @@ public record Tracker(BaseFile file, AdminClient client) {
         });
     }
 
+    public boolean knowsDeclarations() {
+        return file.update(base -> base).knownDeclarations().isPresent();
+    }
+
     /** Planning can take seconds, and the migration begins whether or not its command is still there. */
     public void sending(String token, List<DefinitionEdit> edits, List<Declared> declarations) {
         if (file.exists() && !(edits.isEmpty() && declarations.isEmpty())) {

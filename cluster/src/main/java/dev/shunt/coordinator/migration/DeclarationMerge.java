@@ -54,6 +54,12 @@ public record DeclarationMerge(Journal journal, Declarations live, MergeDeclarat
         } else if (request.baseIsUnknown() && edit.fingerprint().isEmpty()) {
             why = Optional.of("shunt.toml lacks %s, and the folder's base does not tell whether you removed it."
                     .formatted(edit.label()));
+        } else if (last.isEmpty()
+                && edit.replaces().isPresent()
+                && (request.baseIsUnknown() || leavesSomethingOut(edit))) {
+            why = Optional.of(
+                    "This would %s %s, which may be somebody else's: the history does not say who declared it."
+                            .formatted(edit.fingerprint().isEmpty() ? "remove" : "replace", edit.label()));
         } else {
             why = last.filter(report -> !report.author().equals(request.author()))
                     .map(report -> "This would undo the change to %s in %s.".formatted(edit.label(), inWords(report)));
@@ -61,6 +67,17 @@ public record DeclarationMerge(Journal journal, Declarations live, MergeDeclarat
         return why.map(
                 words -> words
                         + "\nNothing was changed. Bring the live declaration into your shunt.toml, or have yours win with --overwrite.");
+    }
+
+    /** Whether it removes a declaration, or a table or topic that a source follows. */
+    private boolean leavesSomethingOut(DeclarationEdit edit) {
+        return edit.fingerprint().isEmpty()
+                || edit.source()
+                        .filter(spec -> !spec.tables()
+                                .values()
+                                .containsAll(
+                                        live.sources().get(edit.name()).tables().values()))
+                        .isPresent();
     }
 
     /** As in {@link Retractions}: the folder no longer has what it sent with a migration that has yet to swap. */
