@@ -282,26 +282,43 @@ final class Changes {
 
     private void update(Table table, PgOutputMessage.Update update) throws SQLException {
         Tuple row = update.old().map(update.row()::completedFrom).orElse(update.row());
-        Object[] oldKey = table.layout.key(update.old().orElse(row));
+        Object[] oldKey;
+        try {
+            oldKey = table.layout.key(update.old().orElse(row));
+        } catch (Unreadable _) {
+            // No row here has that key. If the new one is readable, the row comes only now.
+            var _ = table.layout.key(row);
+            insert(table, row);
+            return;
+        }
+        RowChange departure = table.target.delete(oldKey);
         RowChange arrival;
         try {
             Optional<Object[]> after = rowAfter(table, oldKey, row);
             arrival = after.isPresent() ? table.target.upsert(after.get()) : table.target.delete(oldKey);
         } catch (Unreadable why) {
-            sink.markStale(table.target, () -> oldKey);
+            BitSet blamed = table.layout.blame(row, rejected.blamedIn(table.target, departure.key()));
+            if (!keepsKey(table, row, departure)) {
+                // No later change names the old key, so its row would stay for good.
+                add(table, departure);
+            }
             sink.markStale(table.target, () -> table.layout.key(row));
-            BitSet blamed = table.layout.blame(
-                    row,
-                    rejected.blamedIn(table.target, table.target.delete(oldKey).key()));
-            rejected.add(table.target, () -> oldKey, blamed);
             rejected.add(table.target, () -> table.layout.key(row), blamed);
             throw why;
         }
-        RowChange departure = table.target.delete(oldKey);
         if (!Arrays.equals(departure.key(), arrival.key())) {
             sink.add(departure);
         }
         add(table, arrival);
+    }
+
+    private static boolean keepsKey(Table table, Tuple row, RowChange departure) {
+        try {
+            return Arrays.equals(
+                    departure.key(), table.target.delete(table.layout.key(row)).key());
+        } catch (Unreadable _) {
+            return false;
+        }
     }
 
     /** Empty if the table is being filled, and can do without the row. */
@@ -322,9 +339,9 @@ final class Changes {
                 : fill.get().lookAhead(row, table.layout, here).map(ahead -> table.layout.row(row, () -> ahead));
     }
 
-    private void add(Table table, RowChange upsert) {
-        sink.add(upsert);
-        rejected.remove(table.target, upsert.key());
+    private void add(Table table, RowChange change) {
+        sink.add(change);
+        rejected.remove(table.target, change.key());
     }
 
     /** The row from which an update takes the values that it leaves out. A copy is asked for only if it may mend the row. */
