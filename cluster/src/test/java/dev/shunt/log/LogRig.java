@@ -12,6 +12,7 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.NettyTransport;
+import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -29,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Real servers, sockets and files in one process, and a record of every entry that was acknowledged. */
@@ -45,6 +47,9 @@ final class LogRig implements AutoCloseable {
     private final Map<Integer, Long> acknowledged = new TreeMap<>();
     private long nextNumber;
     volatile boolean losesMovesOfVoters;
+
+    /** What lies between the log and its transport, on the nodes that start from now on. */
+    UnaryOperator<Transport> wiring = UnaryOperator.identity();
     /** What nodes are told as they start. */
     Optional<SortedSet<NodeId>> members = Optional.empty();
     /** What they are told by any other node that they meet. */
@@ -112,7 +117,7 @@ final class LogRig implements AutoCloseable {
     private void start(int node, boolean firstStart, List<Peer> named) {
         var transport = new NettyTransport(new NodeId(node), peers, Switchboard.BIND_ADDRESS, new UUID(1, 1));
         var ledger = new Ledger();
-        var appends = new HeldAppends(transport, new ConcurrentHashMap<>());
+        var appends = new HeldAppends(wiring.apply(transport), new ConcurrentHashMap<>());
         var log = new RatisLog(
                 diskOf(node),
                 new HeldVoterSet(appends, () -> losesMovesOfVoters),

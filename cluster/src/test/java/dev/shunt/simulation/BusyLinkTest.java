@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +9,7 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import java.time.Duration;
@@ -21,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seven nodes with links of a gigabit, of which a skewed shuffle fills one or two. */
 class BusyLinkTest implements Observer {
@@ -72,6 +75,20 @@ class BusyLinkTest implements Observer {
                 .forEach(from -> stream(from, follower, 100, ofSeconds(20)));
 
         assertThatNothingMovesFor(ofSeconds(30));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A link counts as busy only from 10 MB/s, so on a thin network the node whose link is full is called slow",
+            withExceptions = BrokenPromise.class)
+    void norWhenAllLinksAreEquallyThin() {
+        cluster.nodes().forEach(node -> cluster.network.cap(node, 50 * MEGABIT));
+
+        shuffleInto(follower, 1, ofSeconds(20));
+        rehearsal.world.runFor(ofSeconds(20));
+
+        promised(() -> assertThat(calledSlow).isEmpty());
     }
 
     @Test

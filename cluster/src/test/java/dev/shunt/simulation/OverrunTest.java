@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.Budget;
@@ -19,6 +20,7 @@ import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.storage.StorageException;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -95,6 +97,24 @@ class OverrunTest {
                 .await(cluster.operator.begin(
                         Change.FORK.target(), new PlanOptions(false, false, true, Optional.of(budget))))
                 .orElseThrow();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "An admitted change is rolled back if one row is too much for a node",
+            withExceptions = BrokenPromise.class)
+    void anAdmittedChangeIsNotAbandonedForOneRow() {
+        start(Setup.steady());
+        stopTraffic();
+        failBackfills(this::isBuilt);
+
+        MigrationReport begun =
+                rehearsal.await(cluster.operator.begin(Change.GREEN.target())).orElseThrow();
+        // Or the audit would end the run at the rollback.
+        cluster.audits.migrations().cancelling(begun.id());
+        MigrationReport ended = rehearsal.await(cluster.operator.follow(begun));
+
+        promised(() -> assertThat(ended.phase()).as(ended.detail()).isNotEqualTo(Phase.ROLLED_BACK));
     }
 
     @Test

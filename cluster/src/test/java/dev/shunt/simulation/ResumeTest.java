@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,10 +9,13 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableWork;
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.EveryStepTest.Fault;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
+import dev.shunt.testing.BrokenPromise;
+import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -202,6 +206,67 @@ class ResumeTest {
         long redone = redone(struck.migrate(Change.IN_PLACE.target()));
 
         assertThat(redone).isEqualTo(struck.rowsScanned() - calm.rowsScanned());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The status shows a backfill's rows as read before a checkpoint has them",
+            withExceptions = BrokenPromise.class)
+    void aBackfillThatHasShownAsFinishedForSecondsIsNotDoneAgain() {
+        Rehearsal rehearsal = longScan(1, 200);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        rehearsal.world.runFor(ofSeconds(10));
+        cluster.network.chargeFor(
+                request -> request instanceof ToWorker.AwaitCheckpoint ? ofSeconds(15) : Duration.ZERO);
+        Ambush attached = Ambush.lay(cluster, MigrationStep.ATTACH, Ambush.Moment.AFTER, _ -> {});
+        var migration = cluster.operator.migrate(Change.IN_PLACE.target());
+        rehearsal.world.runUntil("the backfill's end", Calm.PATIENCE, attached::hasSprung);
+        rehearsal.world.runFor(ofSeconds(3));
+        MigrationReport report =
+                rehearsal.await(cluster.operator.status()).migration().orElseThrow();
+        long shown = scanned(report)
+                + report.unsavedWork().stream().mapToLong(TableWork::rowsRead).sum();
+        long once = rehearsal.rowsScanned();
+
+        cluster.network.chargeFor(_ -> Duration.ZERO);
+        rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
+        rehearsal.await(migration);
+
+        promised(() -> assertThat(rehearsal.rowsScanned() - once)
+                .as("rows read after the status showed %d of %d", shown, once)
+                .isLessThanOrEqualTo(once - shown));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only checkpoints save a backfill's ranges, so failovers a few seconds apart lose all its progress",
+            withExceptions = BrokenPromise.class)
+    void aBackfillKeepsSomeProgressThroughFailoversAFewSecondsApart() {
+        Rehearsal calm = longScan(1, 1_000);
+        calm.cluster.traffic.stop();
+        calm.migrate(Change.IN_PLACE.target());
+        Rehearsal struck = longScan(1, 1_000);
+        struck.cluster.traffic.stop();
+        var migration = struck.cluster.operator.migrate(Change.IN_PLACE.target());
+        struck.cluster.network.chargeFor(
+                request -> request instanceof ToWorker.AwaitCheckpoint ? ofSeconds(2) : Duration.ZERO);
+
+        for (int failovers = 0; failovers < 4; failovers++) {
+            long from = struck.rowsScanned();
+            struck.world.runUntil("a scan", Calm.PATIENCE, () -> struck.rowsScanned() > from);
+            struck.world.runFor(ofSeconds(3));
+            NodeId coordinator = struck.cluster.log.leader().orElseThrow();
+            struck.cluster.crash(coordinator);
+            struck.world.runFor(ofSeconds(1));
+            struck.cluster.revive(coordinator);
+        }
+        long amongFailovers = struck.rowsScanned();
+        struck.await(migration);
+
+        promised(() -> assertThat(struck.rowsScanned() - calm.rowsScanned())
+                .as("rows read again, of %d", amongFailovers)
+                .isLessThan(amongFailovers / 2));
     }
 
     private static long scanned(MigrationReport report) {

@@ -1,5 +1,6 @@
 package dev.shunt.estimate;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.withinPercentage;
 
@@ -8,6 +9,7 @@ import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.planner.Plan;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.Shapes;
 import dev.shunt.topology.ClusterShape;
 import java.util.ArrayList;
@@ -22,6 +24,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What the timing of expressions does to an estimate, by clocks that play cold code and costly calls. */
 class ExpressionCostsTest {
@@ -136,6 +139,18 @@ class ExpressionCostsTest {
         // Of the 4.2 s that a core for each shard was expected to take, 1.5 were work, and the rest overhead and cold
         // code.
         assertThat(CostModel.upperSeconds(2.7 + 1.5 * slowness, 0, speed)).isGreaterThan(33.1);
+    }
+
+    /** The same change and time, where each shard has a core of its own that is a twelfth as fast. */
+    @Test
+    @ExpectedToFail(
+            value = "A first change that is mostly expressions passes its bound on slow cores",
+            withExceptions = BrokenPromise.class)
+    void andOneOfSlowCores() {
+        Speed speed = Speed.learntFrom(
+                List.of(), new ClusterShape(Shapes.onHosts("aaa").peers(), 48), 48);
+
+        promised(() -> assertThat(CostModel.upperSeconds(4.2, 0, speed)).isGreaterThan(33.1));
     }
 
     @Test

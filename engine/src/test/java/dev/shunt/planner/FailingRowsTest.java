@@ -1,5 +1,6 @@
 package dev.shunt.planner;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,11 +13,13 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.sql.StatementBinder;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.Postgres;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +32,7 @@ import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view fails if its rows depend on a failure, and answers where all of PostgreSQL's plans do. */
 class FailingRowsTest {
@@ -574,6 +578,29 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
             rig.mirror("UPDATE events SET ref = '7'");
             assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A view fails for a row that its result does not use, where PostgreSQL's usual plans answer",
+            withExceptions = BrokenPromise.class)
+    void thoseViewsAnswerAsPostgresDoesByDefault() throws SQLException {
+        var failed = new ArrayList<String>();
+        for (Arguments each : DECIDED_BY_THE_PLAN) {
+            var query = (String) each.get()[0];
+            try (Connection postgres = loaded();
+                    var rig = new PlannerRig(postgres, graph(query))) {
+                var expected = Postgres.query(postgres, query);
+                try {
+                    assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(expected);
+                } catch (SqlException error) {
+                    assertThat(error).hasMessageContaining("invalid input syntax");
+                    failed.add(query);
+                }
+            }
+        }
+
+        promised(() -> assertThat(failed).isEmpty());
     }
 
     /** Each has a place for a subquery that no row uses, and that we found no plan of PostgreSQL's to compute. */

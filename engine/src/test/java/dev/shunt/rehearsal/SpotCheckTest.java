@@ -1,5 +1,6 @@
 package dev.shunt.rehearsal;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -12,6 +13,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.rehearsal.SpotCheck.Outcome;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.EngineRig;
 import java.time.Duration;
 import java.util.List;
@@ -23,6 +25,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Shop 0 has more orders than any rehearsal makes up. A wrong plan is stood in for by that of other SQL, or a damaged one. */
 class SpotCheckTest {
@@ -109,6 +112,19 @@ class SpotCheckTest {
         String view = "SELECT shop, sum(amount) FROM orders WHERE amount = 7 GROUP BY shop";
 
         assertThat(check(view, plan(view), ORDERS)).isEqualTo(new Outcome.Undecided());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A view that needs more rows than the allowance is not compared, so a wrong plan would go live",
+            withExceptions = BrokenPromise.class)
+    void aWrongPlanOfSuchAViewIsCaughtToo() {
+        start("TABLE shops");
+        String view = "SELECT shop, sum(amount) FROM orders WHERE amount = %d GROUP BY shop";
+
+        Outcome outcome = check(view.formatted(7), plan(view.formatted(8)), ORDERS);
+
+        promised(() -> assertThat(outcome).isInstanceOf(Outcome.Different.class));
     }
 
     @Test

@@ -96,6 +96,7 @@ public final class FakeDatabase implements Database {
     private volatile Runnable beforeRows = () -> {};
     private Runnable beforeLookup = () -> {};
     private volatile Runnable beforeRow = () -> {};
+    private volatile Runnable beforeLoadedRow = () -> {};
     private volatile BooleanSupplier renewal = () -> false;
 
     public FakeDatabase(String tables) {
@@ -140,6 +141,14 @@ public final class FakeDatabase implements Database {
 
     public void beforeRow(Runnable action) {
         beforeRow = action;
+    }
+
+    public void beforeLoadedRow(Runnable action) {
+        beforeLoadedRow = action;
+    }
+
+    public void setAside(SetAside group) {
+        setAside = List.of(group);
     }
 
     public synchronized void beforeLookup(Runnable action) {
@@ -449,6 +458,7 @@ public final class FakeDatabase implements Database {
 
         @Override
         public void add(RowChange change) {
+            beforeLoadedRow.run();
             memory.accept(1);
             bytes += change.key().length + change.row().length;
             if (bytes > MAX_WRITE_BYTES) {

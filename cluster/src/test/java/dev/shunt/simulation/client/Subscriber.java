@@ -18,7 +18,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /** Keeps a copy of one view from its changelog, through whichever node it is given, and has the copy audited at every position. */
-final class Subscriber {
+public final class Subscriber {
     private final World world;
     private final String view;
     private final Map<List<Integer>, Long> copy = new HashMap<>();
@@ -31,17 +31,17 @@ final class Subscriber {
     /** No change after its position was stamped before this. */
     private Duration caughtUpAt = Duration.ZERO;
 
-    Subscriber(World world, String view) {
+    public Subscriber(World world, String view) {
         this.world = world;
         this.view = view;
     }
 
-    boolean hasReached(ChangePosition goal) {
+    public boolean hasReached(ChangePosition goal) {
         return position.filter(own -> own.covers(goal)).isPresent();
     }
 
     /** Of several at a time, the first to end counts. */
-    CompletableFuture<Void> catchUp(Client client) {
+    public CompletableFuture<Void> catchUp(Client client) {
         EventDrivenGateway gateway = client.gateway();
         Optional<ChangePosition> from = position;
         Duration askedAt = world.now();

@@ -1,0 +1,103 @@
+package dev.shunt.simulation;
+
+import static dev.shunt.testing.BrokenPromise.promised;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.database.ChangePosition;
+import dev.shunt.database.Database;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Client;
+import dev.shunt.simulation.client.Subscriber;
+import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.testing.BrokenPromise;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Other clients, while a large load of orders takes a minute of virtual time. */
+class BesideALoadTest {
+    private static final int LARGE_ROWS = 3_000;
+
+    private final Rehearsal rehearsal = new Rehearsal(
+            1,
+            Setup.steady()
+                    .withSlowestTask(ofMillis(2))
+                    .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 100_000))
+                    .with(new Limits(1_000_000, 1_000, 1_000, Integer.MAX_VALUE, LARGE_ROWS)),
+            Definition.WITH_CHANGELOGS);
+    private final SimulatedCluster cluster = rehearsal.cluster;
+    private final NodeId coordinator = cluster.log.leader().orElseThrow();
+    private final Client client = cluster.member(coordinator).client();
+
+    @Test
+    @ExpectedToFail(value = "No changelog moves until a large load has ended", withExceptions = BrokenPromise.class)
+    void aSubscriberGetsAWriteThatReadsShow() {
+        Client.Reading basis = beginTheLoad();
+        var written = (Database.Outcome.Committed) rehearsal.await(
+                client.write(basis, List.of(new Put("orders", 10_000, List.of(1, 50, 1), 1))));
+        var subscriber = new Subscriber(rehearsal.world, "spread");
+
+        rehearsal.world.runFor(Rehearsal.FRESHNESS);
+        var _ = subscriber.catchUp(client);
+        rehearsal.world.runFor(Rehearsal.FRESHNESS);
+        var position = new ChangePosition(1, written.point().position());
+        boolean inTime = subscriber.hasReached(position);
+
+        assertThat(cluster.log.witness().latest().point().covers(written.point()))
+                .isTrue();
+        rehearsal.world.runUntil(
+                "the load's end", Calm.PATIENCE, () -> !cluster.log.witness().hasUnpublishedLargeLoad());
+        rehearsal.world.runFor(Rehearsal.FRESHNESS);
+        rehearsal.await(subscriber.catchUp(client));
+        assertThat(subscriber.hasReached(position)).isTrue();
+        promised(() -> assertThat(inTime)
+                .as("the subscriber had the write during the load")
+                .isTrue());
+    }
+
+    /** Without them a node cannot commit the updates of a hot row together. Each runs alone, and all but one in an epoch conflict. */
+    @Test
+    @ExpectedToFail(
+            value = "Updates of a hot row fail each other while a load of any table is unpublished",
+            withExceptions = BrokenPromise.class)
+    void theLatestChangesOfAHotRowAreKnown() {
+        Client.Reading basis = beginTheLoad();
+        StoreId counters = basis.catalog().tables().get("counters").store().id();
+        var question = new ToCoordinator.FindRows(
+                ToCoordinator.HashedKeys.of(counters, List.of(new byte[] {1})), Optional.empty());
+
+        var answer = rehearsal.await(
+                cluster.network.at(coordinator).call(coordinator, ToCoordinator.PENDING_ROWS, question));
+
+        promised(() -> assertThat(answer.changes()).isPresent());
+    }
+
+    private Client.Reading beginTheLoad() {
+        cluster.traffic.stop();
+        rehearsal.world.runFor(ofSeconds(10));
+        Client.Reading basis = rehearsal.await(client.read(true, Duration.ZERO, _ -> false));
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
+                ? ofMillis(50)
+                        .multipliedBy(
+                                epoch.writes().stream().mapToLong(Portion::rows).sum())
+                : Duration.ZERO);
+        List<Put> orders = IntStream.range(1_000, 1_100 + LARGE_ROWS)
+                .mapToObj(id -> new Put("orders", id, List.of(id % 8, 1 + id % 99, 1), 1))
+                .toList();
+        rehearsal.await(client.load(basis, orders));
+        assertThat(cluster.log.witness().hasUnpublishedLargeLoad()).isTrue();
+        return basis;
+    }
+}

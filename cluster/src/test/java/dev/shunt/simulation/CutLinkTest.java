@@ -1,0 +1,39 @@
+package dev.shunt.simulation;
+
+import static dev.shunt.testing.BrokenPromise.promised;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.testing.BrokenPromise;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Two nodes cannot reach each other, and both can reach the coordinator. */
+class CutLinkTest {
+    @Test
+    @ExpectedToFail(
+            value = "Nothing is relayed through a third node, so one cut link stops a node's reads",
+            withExceptions = BrokenPromise.class)
+    void everyNodeStillServesReads() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId coordinator = cluster.log.leader().orElseThrow();
+        List<NodeId> ends = cluster.nodes().stream()
+                .filter(node -> !node.equals(coordinator))
+                .toList();
+        cluster.network.cut(ends.getFirst(), ends.getLast());
+        cluster.network.cut(ends.getLast(), ends.getFirst());
+        rehearsal.world.runFor(ofSeconds(30));
+
+        var reads = cluster.nodes().stream()
+                .map(node -> cluster.member(node).client().read(false, Duration.ZERO, _ -> true))
+                .toList();
+        rehearsal.world.runFor(Rehearsal.FRESHNESS);
+
+        assertThat(reads.get(coordinator.number())).isCompleted();
+        promised(() -> assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted()));
+    }
+}

@@ -1,0 +1,121 @@
+package dev.shunt.simulation;
+
+import static dev.shunt.testing.BrokenPromise.promised;
+import static java.time.Duration.ofMillis;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.Budget;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.coordinator.term.Limits;
+import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.disk.SimulatedReplicas;
+import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.Observer;
+import dev.shunt.testing.BrokenPromise;
+import dev.shunt.topology.ShardId;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** A held view with a group for each order, admitted with a limit on disk. Then many orders come. */
+class GrowingHoldTest implements Observer {
+    private static final long LIMIT_BYTES = 2_000_000;
+    private static final long BYTES_OF_A_GROUP = 4_000;
+    private static final String QUERY = "SELECT id * 2 AS k, count(*) AS n FROM orders GROUP BY 1";
+
+    private final Rehearsal rehearsal = new Rehearsal(
+            1,
+            Setup.steady()
+                    .withSlowestTask(ofMillis(2))
+                    .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 1_000_000))
+                    .with(new Limits(10_000_000, 100_000, 1_000)),
+            Definition.PLAIN);
+    private final SimulatedCluster cluster = rehearsal.cluster;
+    private final List<ToWorker.Saved> checkpoints = new ArrayList<>();
+    private long orders;
+    private long ordersAtTheCut;
+
+    @Test
+    @ExpectedToFail(
+            value = "An admitted hold is rolled back once it nears its limit on disk",
+            withExceptions = BrokenPromise.class)
+    void itIsNotAbandoned() {
+        long held = holdAndWrite();
+
+        assertThat(cluster.state().journal().history().reports())
+                .filteredOn(report -> report.id() == held)
+                .allMatch(report -> report.detail().contains("--max-disk"));
+        promised(() -> assertThat(cluster.state().journal().running(held)).isPresent());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A held version is weighed only at checkpoints, so a burst of writes takes it past its limit on disk",
+            withExceptions = BrokenPromise.class)
+    void itKeepsToItsLimit() {
+        long held = holdAndWrite();
+
+        long most = checkpoints.stream()
+                .flatMap(saved -> saved.bytesByNode(held).values().stream())
+                .reduce(0L, Math::max);
+        promised(() -> assertThat(most).as("its bytes on one node").isLessThanOrEqualTo(LIMIT_BYTES));
+    }
+
+    /** Simulated checkpoints have no files, so this weighs each by the orders that the shards have computed. */
+    @Override
+    @SuppressWarnings("unchecked") // That is the reply to such a request.
+    public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+        if (request instanceof ToWorker.AwaitCheckpoint) {
+            var saving = (CompletableFuture<ToWorker.Saved>) reply;
+            var _ = saving.thenAccept(saved -> {
+                var weights = new HashMap<ShardId, Map<Long, Long>>();
+                long bytes = BYTES_OF_A_GROUP * ordersAtTheCut / cluster.shape().shardCount();
+                saved.holders()
+                        .keySet()
+                        .forEach(shard ->
+                                weights.put(shard, Map.of(rehearsal.migration().id(), bytes)));
+                checkpoints.add(new ToWorker.Saved(saved.holders(), weights, weights));
+                saving.obtrudeValue(checkpoints.getLast());
+            });
+        } else if (request instanceof ToWorker.CutCheckpoint) {
+            ordersAtTheCut = orders;
+        } else if (request instanceof ToWorker.RunEpoch epoch) {
+            orders += epoch.writes().stream().mapToLong(Portion::rows).sum();
+        }
+    }
+
+    private long holdAndWrite() {
+        cluster.traffic.stop();
+        rehearsal.world.runFor(ofSeconds(30));
+        var budget = new Budget(Optional.empty(), Optional.of(LIMIT_BYTES), Optional.empty(), Optional.empty());
+        var options = new PlanOptions(false, false, false, Optional.of(budget)).holding(true);
+        MigrationReport held = rehearsal.await(
+                cluster.operator.editInAView("each_order", QUERY, options).thenCompose(cluster.operator::follow));
+        assertThat(held.phase()).as(held.detail()).isEqualTo(Phase.HELD);
+        // Or the audit would end the run at the rollback.
+        cluster.audits.migrations().cancelling(held.id());
+        rehearsal.world.watch(this);
+        // So that a reply leaves only once it has been weighed.
+        cluster.network.chargeFor(request -> request instanceof ToWorker.AwaitCheckpoint ? ofMillis(1) : Duration.ZERO);
+
+        rehearsal.await(rehearsal.write(IntStream.range(1_000, 3_000)
+                .mapToObj(id -> new Put("orders", id, List.of(1, 5, 1), 1))
+                .toList()));
+        rehearsal.world.runFor(ofSeconds(20));
+        return held.id();
+    }
+}

@@ -1,0 +1,61 @@
+package dev.shunt.simulation;
+
+import static dev.shunt.testing.BrokenPromise.promised;
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.change.Budget;
+import dev.shunt.change.PlanOptions;
+import dev.shunt.estimate.sample.KeyScan;
+import dev.shunt.testing.BrokenPromise;
+import dev.shunt.topology.NodeId;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Admission counts the keys on both sides of a new join, which takes six seconds for each. */
+class InterruptedAdmissionTest {
+    private final Rehearsal rehearsal = new Rehearsal(1);
+    private final SimulatedCluster cluster = rehearsal.cluster;
+
+    @Test
+    @ExpectedToFail(
+            value = "Each coordinator begins the estimate anew, so failovers keep a change from being admitted",
+            withExceptions = BrokenPromise.class)
+    void itEndsThoughNoCoordinatorLastsForBothCounts() {
+        cluster.traffic.stop();
+        rehearsal.enlargeSamples(_ -> true, 100);
+        var counts = new AtomicInteger();
+        cluster.network.chargeFor(request -> {
+            if (request instanceof KeyScan) {
+                counts.incrementAndGet();
+                return ofSeconds(6);
+            }
+            return Duration.ZERO;
+        });
+        var budget = new Budget(Optional.empty(), Optional.of(1L << 40), Optional.empty(), Optional.empty());
+        var reply = cluster.operator.offerInAView(
+                "pairs",
+                "SELECT o.id, sum(c.id * o.amount) AS n FROM orders o JOIN customers c ON c.region = o.customer GROUP BY o.id",
+                new PlanOptions(false, false, false, Optional.of(budget)),
+                "operator");
+
+        for (int failovers = 0; failovers < 10; failovers++) {
+            int before = counts.get();
+            rehearsal.world.runUntil("a count", Calm.PATIENCE, () -> reply.isDone() || counts.get() > before);
+            rehearsal.world.runFor(ofSeconds(9));
+            NodeId coordinator = cluster.log.leader().orElseThrow();
+            cluster.crash(coordinator);
+            rehearsal.world.after(ofSeconds(1), () -> cluster.revive(coordinator));
+        }
+        boolean answered = reply.isDone();
+
+        assertThat(rehearsal.await(reply).problem()).isEmpty();
+        assertThat(counts).hasPositiveValue();
+        promised(() -> assertThat(answered)
+                .as("admitted among the failovers, in %s counts", counts)
+                .isTrue());
+    }
+}
