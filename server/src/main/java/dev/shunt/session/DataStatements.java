@@ -367,7 +367,12 @@ final class DataStatements {
 
     private Affected modify(Execution execution, Snapshot snapshot) {
         BoundStatement bound = execution.statement();
-        return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), execution.parameters())
+        return new ReadingWrites(
+                        transaction,
+                        runner,
+                        admit(namesReadBy(bound), snapshot),
+                        FrozenViews.pointOf(namesReadBy(bound), snapshot),
+                        execution.parameters())
                 .run(bound);
     }
 

@@ -1,15 +1,18 @@
 package dev.shunt.session;
 
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /** What a statement is told when it reads a view that is being rebuilt. */
 final class FrozenViews {
@@ -21,6 +24,14 @@ final class FrozenViews {
                 .flatMap(name -> snapshot.freezeOf(name).stream())
                 .findFirst()
                 .ifPresent(freeze -> admit(names, freeze, snapshot, client));
+    }
+
+    /** The earliest point at which any of these stands. */
+    static CommitPoint pointOf(Stream<String> names, Snapshot snapshot) {
+        return names.flatMap(name -> snapshot.freezeOf(name).stream())
+                .map(Freeze::point)
+                .min(Comparator.naturalOrder())
+                .orElse(snapshot.point());
     }
 
     /** The tables and views that are behind a large transaction, or are set aside and have yet to catch up. */

@@ -48,6 +48,17 @@ public final class KeyedWrites {
         }
     }
 
+    /** The keys that the WHERE of an UPDATE or a DELETE names, however many, as rows with only the key filled in. */
+    static List<Object[]> keysNamedBy(Relation rows, TableDefinition table, List<Object> parameters) {
+        try {
+            return keysIn(rows instanceof Relation.Project project ? project.input() : rows, table, parameters)
+                    .orElse(List.of());
+        } catch (SqlException _) {
+            // The statement has run without getting as far as that value.
+            return List.of();
+        }
+    }
+
     private static boolean mayMoveARow(BoundStatement.Insert insert) {
         return insert.onConflict() instanceof BoundStatement.OnConflict.DoUpdate(List<Expression> newRow, Expression _)
                 && !insert.table().primaryKey().stream()
@@ -57,8 +68,12 @@ public final class KeyedWrites {
 
     private static Optional<NamedRows> named(
             Relation rows, TableDefinition table, Catalog catalog, List<Object> parameters) {
+        return keysIn(rows, table, parameters).flatMap(keys -> keyed(keys, table, catalog));
+    }
+
+    private static Optional<List<Object[]>> keysIn(Relation rows, TableDefinition table, List<Object> parameters) {
         return rows instanceof Relation.Filter(Relation.Scan _, Expression condition)
-                ? NamedKeys.allowedBy(condition, table, parameters).flatMap(keys -> keyed(keys, table, catalog))
+                ? NamedKeys.allowedBy(condition, table, parameters)
                 : Optional.empty();
     }
 

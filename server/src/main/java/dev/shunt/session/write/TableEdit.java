@@ -1,6 +1,7 @@
 package dev.shunt.session.write;
 
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -28,14 +29,22 @@ final class TableEdit implements AutoCloseable {
 
     private final Transaction transaction;
     private final Snapshot snapshot;
+    private final CommitPoint readAt;
     private final Catalog.Writable table;
     private final RowEncoder encoder;
     private final Affected affected;
 
     private final TouchedKeys touched;
     private boolean keysMoved;
+    private long written;
 
-    TableEdit(Transaction transaction, Snapshot snapshot, TableDefinition definition, Affected affected) {
+    TableEdit(
+            Transaction transaction,
+            Snapshot snapshot,
+            CommitPoint readAt,
+            TableDefinition definition,
+            Affected affected) {
+        this.readAt = readAt;
         this.transaction = transaction;
         this.snapshot = snapshot;
         this.table = snapshot.catalog().tables().get(definition.name());
@@ -58,7 +67,7 @@ final class TableEdit implements AutoCloseable {
     void findEach(List<Object[]> rows, BiConsumer<Object[], Optional<Object[]>> action) {
         for (Object[] row : rows) {
             // As in PostgreSQL, a row must be valid even if it is then not inserted.
-            transaction.dependOn(table.store().id(), encoder.upsert(row).key(), snapshot.point());
+            transaction.dependOn(table.store().id(), encoder.upsert(row).key(), readAt);
         }
         List<Optional<Object[]>> existing =
                 lookUp(rows.stream().map(encoder::keyValues).toList());
@@ -69,8 +78,8 @@ final class TableEdit implements AutoCloseable {
 
     /** Writes a row without remembering its key, for a statement that will not ask about it again. */
     void overwrite(Object[] row) {
-        transaction.writeIfUnchanged(encoder.upsert(row), snapshot.point());
-        affected.add(row);
+        transaction.writeIfUnchanged(encoder.upsert(row), readAt);
+        count(row);
     }
 
     void insert(Object[] row) {
@@ -79,8 +88,8 @@ final class TableEdit implements AutoCloseable {
     }
 
     void delete(Object[] row) {
-        transaction.writeIfUnchanged(encoder.delete(row), snapshot.point());
-        affected.add(row);
+        transaction.writeIfUnchanged(encoder.delete(row), readAt);
+        count(row);
     }
 
     /** Does nothing if this statement has replaced the old row already. */
@@ -95,8 +104,8 @@ final class TableEdit implements AutoCloseable {
         if (!(moves ? touched.moveTo(change.key(), encoder.keyValues(newRow)) : touched.occupy(change.key()))) {
             throw duplicate(encoder.keyValues(newRow));
         }
-        transaction.writeIfUnchanged(change, snapshot.point());
-        affected.add(newRow);
+        transaction.writeIfUnchanged(change, readAt);
+        count(newRow);
     }
 
     /** Settles the rows that changed key. Uniqueness is checked only now, so that {@code SET id = id + 1} works. */
@@ -113,12 +122,24 @@ final class TableEdit implements AutoCloseable {
         });
         touched.emptyKeys()
                 .forEach(key -> transaction.writeIfUnchanged(
-                        RowChange.delete(table.store().id(), key), snapshot.point()));
+                        RowChange.delete(table.store().id(), key), readAt));
+    }
+
+    /** A client that is told of no row may well insert one next, so a key that was named counts even if it was not written. */
+    void dependOnMissed(List<Object[]> named) {
+        if (written < named.size()) {
+            named.forEach(row -> transaction.dependOn(table.store().id(), encoder.key(row), readAt));
+        }
     }
 
     @Override
     public void close() {
         touched.close();
+    }
+
+    private void count(Object[] row) {
+        written++;
+        affected.add(row);
     }
 
     private List<Optional<Object[]>> lookUp(List<List<Object>> keys) {

@@ -1,0 +1,96 @@
+package dev.shunt.session;
+
+import static dev.shunt.testing.Postgres.execute;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
+import dev.shunt.pgwire.ServerRig;
+import dev.shunt.testing.Postgres;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
+
+/** A commit depends on what its statements did not find, and on the point at which they really read. */
+class LostUpdatesTest {
+    private final ServerRig rig = new ServerRig();
+    private Connection first;
+    private Connection second;
+
+    @BeforeEach
+    void connect() throws SQLException {
+        first = rig.connect();
+        second = rig.connect();
+        execute(first, "INSERT INTO item (id, qty) VALUES (1, 0); FLUSH");
+    }
+
+    @AfterEach
+    void disconnect() throws SQLException {
+        first.close();
+        second.close();
+        rig.close();
+    }
+
+    static List<String> misses() {
+        return List.of(
+                "UPDATE item SET qty = qty + 1 WHERE id = 7",
+                "UPDATE item SET qty = qty + 1 WHERE id IN (1, 7) AND qty >= 0",
+                "UPDATE item SET qty = qty + 1 WHERE id IN (" + "8, ".repeat(200) + "7)",
+                "UPDATE item SET id = 9 WHERE id = 7",
+                "DELETE FROM item WHERE id = 7 RETURNING qty");
+    }
+
+    @ParameterizedTest
+    @MethodSource("misses")
+    void aRowThatComesAfterAStatementMissedItIsNotOverwritten(String miss) throws SQLException {
+        execute(first, "BEGIN; " + miss);
+        execute(second, "INSERT INTO item (id, qty) VALUES (7, 5)");
+        execute(first, "INSERT INTO item (id, qty) VALUES (7, 1)");
+
+        assertConflict("COMMIT");
+        assertThat(Postgres.query(second, "SELECT qty FROM item WHERE id = 7")).containsExactly(List.of("5"));
+    }
+
+    @Test
+    void aTransactionThatWroteNothingStillCommits() throws SQLException {
+        execute(first, "BEGIN; UPDATE item SET qty = qty + 1 WHERE id = 7");
+        execute(second, "INSERT INTO item (id, qty) VALUES (7, 5)");
+        execute(first, "COMMIT");
+
+        assertThat(Postgres.query(second, "SELECT qty FROM item WHERE id = 7")).containsExactly(List.of("5"));
+    }
+
+    @Test
+    void rowsFromAStoppedViewOverwriteNoneThatWasWrittenSinceItStopped() throws SQLException {
+        FakeDatabase database = rig.database();
+        var stopped = new Freeze(new CommitPoint(database.publishedCommits()), List.of("item_view"), Map.of(), 0);
+        execute(second, "INSERT INTO pair VALUES (1, 'newer', 'b')");
+        database.setAside(new SetAside(
+                List.of(database.recentCatalog().tables().get("item").store().id()),
+                SetAside.Cause.HEAVY_WRITE,
+                "of a heavy write",
+                0,
+                Optional.of(stopped)));
+
+        assertConflict("INSERT INTO pair SELECT id, 'older', 'b' FROM item_view");
+        execute(first, "INSERT INTO pair SELECT id, 'other', 'c' FROM item_view");
+        assertThat(Postgres.query(first, "SELECT note FROM pair ORDER BY b"))
+                .containsExactly(List.of("newer"), List.of("other"));
+    }
+
+    private void assertConflict(String sql) {
+        assertThatThrownBy(() -> execute(first, sql))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("40001"));
+    }
+}
