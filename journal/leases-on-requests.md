@@ -35,3 +35,6 @@ A client that needs none must wait for the answer or the error, or write conditi
 **Cost.** A look at the socket takes 1 ms, as Java has no read without a wait; it is repeated at most each 100 ms for a connection. A waiting write sends four small messages a second.
 An error after an unanswered try can come up to a second later. A client that sends a write and closes without reading the answer, which PostgreSQL would carry out, usually has it dropped.
 Leases need feature level 5; below it only the socket is checked. Nothing new enters the log.
+
+**Measured.** On three real nodes, a paused follower or coordinator was sent an `INSERT`, its client closed, and a newer value was acknowledged elsewhere. `b213ac10` overwrote that in both cases, and this does not.
+Then 1,500 inserts in turn took 13.5 ms each, against 9.9 ms. That is one run of each, on three cores of a busy machine and with other changes in the build, so the cost is not known yet.
