@@ -44,7 +44,14 @@ enum Change {
 
     Rehearsal rehearsal(long seed) {
         // A roll-up scans so few rows that only slow shards are sure to take a checkpoint in the middle of it.
-        Setup setup = this == ROLL_UP ? Setup.steady().withSlowestTask(Duration.ofMillis(120)) : Setup.steady();
+        return this == ROLL_UP ? onSlowShards(seed) : rehearsal(seed, Setup.steady());
+    }
+
+    Rehearsal onSlowShards(long seed) {
+        return rehearsal(seed, Setup.steady().withSlowestTask(Duration.ofMillis(120)));
+    }
+
+    private Rehearsal rehearsal(long seed, Setup setup) {
         var rehearsal = new Rehearsal(seed, setup, Definition.PLAIN);
         if (this == REBUILD) {
             rehearsal.cluster.operator.allowRebuilds();

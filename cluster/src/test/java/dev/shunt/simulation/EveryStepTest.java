@@ -63,7 +63,21 @@ class EveryStepTest {
     @ParameterizedTest(name = "{0}, {1}: {2}")
     @MethodSource("faults")
     void aMigrationEndsAsItWouldHaveAndRedoesNoSavedWork(Change change, MigrationStep step, Fault fault) {
-        var rehearsal = change.rehearsal(seed(change, step, fault));
+        long seed = seed(change, step, fault);
+        boolean struck = migrateUnder(change.rehearsal(seed), change, step, fault);
+        if (!struck && awaitsSavedWork(step)) {
+            // The scans ended before any checkpoint had a part of them, so the fault had no occasion.
+            struck = migrateUnder(change.onSlowShards(seed), change, step, fault);
+        }
+        assertThat(struck).as("the fault has struck").isTrue();
+    }
+
+    private static boolean awaitsSavedWork(MigrationStep step) {
+        return step == MigrationStep.SCAN || step == MigrationStep.CUT;
+    }
+
+    /** Checks the outcome in any case, and says whether the fault struck. */
+    private static boolean migrateUnder(Rehearsal rehearsal, Change change, MigrationStep step, Fault fault) {
         Ambush.Moment moment = momentOf(fault);
         var savedAtFault = new AtomicLong();
         var scannedAtFault = new AtomicLong();
@@ -76,10 +90,12 @@ class EveryStepTest {
         MigrationReport report = rehearsal.migrate(change.target());
         rehearsal.finish();
 
-        assertThat(struck).isDone();
         change.checkPlan(rehearsal.migration().plan());
         assertThat(report.phase()).isEqualTo(change == Change.FAILING ? Phase.ROLLED_BACK : Phase.DONE);
-        if (step == MigrationStep.SCAN || step == MigrationStep.CUT) {
+        if (!struck.isDone()) {
+            return false;
+        }
+        if (awaitsSavedWork(step)) {
             assertThat(savedAtFault).as("rows saved before the fault").hasPositiveValue();
         }
         if (change != Change.FAILING && followsTheFills(step, moment)) {
@@ -89,6 +105,7 @@ class EveryStepTest {
             assertThat(rehearsal.await(rehearsal.cluster.operator.history()).migrations())
                     .anyMatch(each -> each.refusedSteps() > 0);
         }
+        return true;
     }
 
     @ParameterizedTest(name = "{0}, {1}: {2}")
