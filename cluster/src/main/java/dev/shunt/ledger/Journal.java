@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -452,9 +453,15 @@ public record Journal(
 
     /** Every dataflow that is in force or may come to be. */
     public List<Dataflow> possibleDataflows() {
+        return possibleDataflows(_ -> true);
+    }
+
+    /** The same, as if only some of the migrations were running. */
+    List<Dataflow> possibleDataflows(Predicate<Migration> counts) {
         var dataflows = new ArrayList<>(List.of(live.dataflow()));
-        for (RunningMigration current :
-                running.stream().filter(each -> !each.swapped()).toList()) {
+        for (RunningMigration current : running.stream()
+                .filter(each -> !each.swapped() && counts.test(each.migration()))
+                .toList()) {
             Plan own = current.migration().plan();
             Stream.concat(Stream.of(own), own.rebuild().map(Rebuild::restoration).stream())
                     .map(plan -> new Rebase(plan, current.migration().footprint(), List.of()))

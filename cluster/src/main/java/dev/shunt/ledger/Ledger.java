@@ -27,6 +27,7 @@ import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.Format;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
@@ -54,6 +55,11 @@ public final class Ledger implements LogApplier {
         public Dataflow dataflow() {
             Dataflow inForce = setAside.over(journal);
             return twins.map(some -> some.beside(inForce, journal)).orElse(inForce);
+        }
+
+        /** Those of the versions that may be read from this epoch. */
+        public List<Dataflow> readableDataflows() {
+            return twins.map(some -> some.readableDataflows(journal)).orElseGet(journal::possibleDataflows);
         }
     }
 
@@ -451,16 +457,17 @@ public final class Ledger implements LogApplier {
 
     private void reviewTwins(ClusterState before, boolean wasLoading) {
         Journal journal = state.journal();
+        int featureLevel = state.shape().map(ClusterShape::featureLevel).orElse(Format.FIRST_FEATURE_LEVEL);
         if (!twinned.all().isEmpty()) {
             twinned = twinned.after(state.published().point());
             // Whatever sets stores aside also takes a number from the journal.
             if (!journal.equals(before.journal())) {
-                twinned = twinned.keptIn(journal, setAside);
+                twinned = twinned.keptIn(journal, setAside, featureLevel);
             }
         }
         if (!wasLoading) {
             locks().ifPresent(held ->
-                    twinned = twinned.with(held.load(), largeLoad().orElseThrow(), journal, setAside));
+                    twinned = twinned.with(held.load(), largeLoad().orElseThrow(), journal, setAside, featureLevel));
         }
     }
 

@@ -14,8 +14,8 @@ record TwinnedLoads(List<Twins> all, int numbersTaken) {
     /** Shards cache by a space's number, so one returns only after so many others, when nothing remembers it. */
     private static final int NUMBERS = 1 << 27;
 
-    TwinnedLoads with(long load, LoadInProgress progress, Journal journal, SetAsides setAside) {
-        Twins twins = Twins.of(load, progress, journal, setAside, StoreId.FIRST_TWIN + numbersTaken);
+    TwinnedLoads with(long load, LoadInProgress progress, Journal journal, SetAsides setAside, int featureLevel) {
+        Twins twins = Twins.of(load, progress, journal, setAside, StoreId.FIRST_TWIN + numbersTaken, featureLevel);
         int taken = twins.all().stream()
                 .mapToInt(twin -> twin.id().number() + 1 - StoreId.FIRST_TWIN)
                 .max()
@@ -29,9 +29,12 @@ record TwinnedLoads(List<Twins> all, int numbersTaken) {
                 all.stream().filter(twins -> twins.from().covers(frontier)).toList(), numbersTaken);
     }
 
-    TwinnedLoads keptIn(Journal journal, SetAsides setAside) {
+    TwinnedLoads keptIn(Journal journal, SetAsides setAside, int featureLevel) {
         return new TwinnedLoads(
-                all.stream().map(twins -> twins.keptIn(journal, setAside)).toList(), numbersTaken);
+                all.stream()
+                        .map(twins -> twins.keptIn(journal, setAside, featureLevel))
+                        .toList(),
+                numbersTaken);
     }
 
     Optional<Twins> of(LoadInProgress load) {

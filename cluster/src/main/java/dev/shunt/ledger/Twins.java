@@ -39,7 +39,13 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
     record Twin(StoreId origin, StoreId id, List<Integer> accumulators) {}
 
     /** They take numbers from {@code firstNumber} on. */
-    static Twins of(long load, LoadInProgress progress, Journal journal, SetAsides setAside, int firstNumber) {
+    static Twins of(
+            long load,
+            LoadInProgress progress,
+            Journal journal,
+            SetAsides setAside,
+            int firstNumber,
+            int featureLevel) {
         List<Long> built =
                 built(journal).map(current -> current.migration().id()).toList();
         Set<StoreId> below = Downstream.of(progress.tables(), journal.possibleDataflows());
@@ -50,16 +56,18 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
                 all.add(new Twin(store.id(), new StoreId(firstNumber + all.size()), accumulatorsOf(store)));
             }
         }
-        return new Twins(load, progress.from(), progress.tables(), built, all).keptIn(journal, setAside);
+        return new Twins(load, progress.from(), progress.tables(), built, all).keptIn(journal, setAside, featureLevel);
     }
 
     /** Without those whose origins have gone, stopped or gained an accumulator, and without all that those feed. */
-    Twins keptIn(Journal journal, SetAsides setAside) {
+    Twins keptIn(Journal journal, SetAsides setAside, int featureLevel) {
         List<Long> built = built(journal)
                 .map(current -> current.migration().id())
                 .filter(migrations::contains)
                 .toList();
-        Set<StoreId> below = Downstream.of(tables, journal.possibleDataflows());
+        // A node of level 4 counts every migration, and all nodes must keep the same twins.
+        Set<StoreId> below =
+                Downstream.of(tables, featureLevel >= 5 ? readableDataflows(journal) : journal.possibleDataflows());
         Set<StoreId> fresh = freshStores(journal, setAside);
         var candidates = new HashMap<StoreId, Twin>();
         all.forEach(twin -> candidates.put(twin.origin, twin));
@@ -81,6 +89,15 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
     /** Whether some of the load may be in a store that this change builds or reads. */
     public boolean reach(PlanFootprint footprint) {
         return footprint.dependsOnAny(tables);
+    }
+
+    /**
+     * Those of the versions that may be read before the load has ended. A build that the load reaches, and that has no twins,
+     * is served only afterwards. It may feed the load to a new accumulator of a live store, but no live view reads that.
+     */
+    List<Dataflow> readableDataflows(Journal journal) {
+        return journal.possibleDataflows(migration ->
+                migrations.contains(migration.id()) || !migration.needsFilling() || !reach(migration.footprint()));
     }
 
     public Map<StoreId, StoreId> byOrigin() {

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Blocker;
 import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
@@ -133,6 +134,43 @@ class CostlyLoadTest {
         }
 
         assertThat(longest).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    /** The edit feeds the loaded table to a new accumulator of {@code bands}, and {@code beside} needs a twin that reads those groups. */
+    @ParameterizedTest
+    @CsvSource({"false,false", "true,false", "false,true"})
+    void liveViewsStayFreshThoughAnEditMakesThemReadTheTableOfALoad(boolean hold, boolean crash) {
+        String beside =
+                "CREATE VIEW beside AS SELECT band, sum(n) AS n FROM bands JOIN notes ON topic = band GROUP BY band;";
+        String bands = "CREATE VIEW bands AS SELECT amount / 10 AS band, count(*) AS n%s FROM orders o %s GROUP BY 1;";
+        List<SourceFile> base = List.of(new SourceFile("more.sql", bands.formatted("", "") + beside));
+        List<SourceFile> edited = List.of(new SourceFile(
+                "more.sql",
+                bands.formatted(", sum(topic) AS topics", "LEFT JOIN notes ON notes.id = o.customer") + beside));
+        var options = new PlanOptions(false, false, true, Optional.empty());
+        await(cluster.operator.follow(await(cluster.operator.offerEdit(List.of(), base, options))
+                .migration()
+                .orElseThrow()));
+        loadOfNotes();
+        world.runFor(ofSeconds(3));
+
+        MigrationReport begun = await(cluster.operator.offerEdit(base, edited, options.holding(hold)))
+                .migration()
+                .orElseThrow();
+        if (crash) {
+            for (NodeId node : cluster.nodes()) {
+                cluster.crash(node);
+                cluster.revive(node);
+            }
+        }
+        CommitPoint write = pointOf(client().write(basis, orders(FIRST_KEY, 1)));
+        world.runUntil("its epoch", PATIENCE, () -> ledger().latest().point().covers(write));
+
+        assertThat(ledger().interim()
+                        .orElseThrow()
+                        .unreadableIn(cluster.state().journal().live().catalog()))
+                .isEmpty();
+        assertThat(await(cluster.operator.follow(begun)).phase()).isEqualTo(hold ? Phase.HELD : Phase.DONE);
     }
 
     /** K10 and A5. */

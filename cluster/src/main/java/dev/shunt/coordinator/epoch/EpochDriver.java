@@ -406,7 +406,7 @@ final class EpochDriver {
                                     Interim.of(
                                             publication,
                                             load,
-                                            work.journal().possibleDataflows(),
+                                            work.readableDataflows(),
                                             work.twins().map(Twins::byOrigin).orElse(Map.of())),
                                     now))
                             .orElseGet(() -> new Step.Publish(publication, now)),
