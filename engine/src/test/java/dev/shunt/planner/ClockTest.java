@@ -33,6 +33,8 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
 """;
     private static final Instant START = Instant.parse("2100-03-09T23:59:50Z");
 
+    private static final String MONTH = "extract(month FROM now())::int";
+
     static final List<String> QUERIES = List.of(
             "SELECT id, now() AS t, current_date - day AS days, extract(epoch FROM now() - at) / 60 AS minutes, age(current_date, day) FROM events",
             "SELECT id, name, coalesce(at, now()) AS t FROM events LEFT JOIN kinds USING (kind) WHERE local < now() OR at IS NULL",
@@ -92,6 +94,61 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
         followsTheClockAndASecondCostsLittle(
                 "SELECT id, CASE WHEN %s THEN (SELECT sum(kind + 1) FROM events WHERE id = e.id) END FROM events e"
                         .formatted(age));
+    }
+
+    /** Each formula fails in March, where the clock starts, and is used from April on. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "count(*) FROM events WHERE CASE WHEN MONTH > 3 THEN day >= make_date(2100, 3, MONTH - 3) + 9 ELSE day >= current_date END",
+                "count(*) FROM events WHERE CASE WHEN MONTH > 3 THEN at >= now() - make_interval(days => 41 / (MONTH - 3)) ELSE kind = 1 END",
+                "sum(CASE WHEN MONTH > 3 THEN day - make_date(2100, MONTH - 3, 1) ELSE id END) FROM events",
+                "sum(CASE WHEN kind < MONTH - 3 THEN 10 / (MONTH - 3) ELSE 1 END) FROM events",
+                "sum(coalesce(kind, 10 / (MONTH - 3))) FROM events",
+                "count(id) FROM kinds k LEFT JOIN events e ON e.kind = k.kind AND CASE WHEN MONTH > 3 THEN day + k.kind > make_date(2100, MONTH - 3, 1) END"
+            })
+    void aFormulaOfTheTimeThatNoRowReachesDoesNotFail(String query) throws SQLException {
+        followsTheClockAndASecondCostsLittle("SELECT " + query.replace("MONTH", MONTH));
+    }
+
+    /** PostgreSQL computes the formula while it plans, so it is asked without. */
+    @Test
+    void norDoesOneBesideAnOperandThatDecides() throws SQLException {
+        String query = "SELECT count(*) FROM events WHERE kind = 1";
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(""))) {
+            apply(
+                    rig,
+                    "CREATE VIEW v AS %s OR %s > 3 AND day >= make_date(2100, %s - 3, 1)"
+                            .formatted(query, MONTH, MONTH));
+            rig.tick(Instant.EPOCH, START);
+
+            assertAgrees(rig, postgres, query, START);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "day >= make_date(2100, ONE, 1)",
+                "day - make_date(2100, ONE, 1) > 0",
+                "at > now() - (make_date(2100, ONE, 1) - TIMESTAMP '2099-12-01')"
+            })
+    void oneThatARowReachesFailsUntilTheTimeHasMovedOn(String test) throws SQLException {
+        String query = "SELECT count(*) FROM events WHERE CASE WHEN kind = 1 THEN %s ELSE kind = 2 END"
+                .formatted(test.replace("ONE", "1 / (extract(year FROM now()) <> 2100)::int"));
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(""))) {
+            apply(rig, "CREATE VIEW v AS " + query);
+            rig.tick(Instant.EPOCH, START);
+
+            assertThat(rig.tick(START, START.plusSeconds(1))).isLessThan(200);
+            assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("division by zero");
+
+            Instant nextYear = START.plusSeconds(365 * 86_400);
+            rig.tick(START.plusSeconds(1), nextYear);
+            assertAgrees(rig, postgres, query, nextYear);
+        }
     }
 
     /** Each query comes twice, the second time with other intervals, so that both new and patched state is built. */

@@ -14,12 +14,14 @@ import dev.shunt.expression.Typing;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Type;
 import dev.shunt.value.Zone;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.BinaryOperator;
+import java.util.stream.IntStream;
 
 /** Adds columns to a relation that hold what its reader's expressions take from the clock, and that change as seldom as they can. */
 final class ClockColumns {
@@ -41,8 +43,11 @@ final class ClockColumns {
             "millennium");
     private static final Typing IN_UTC = new Typing(Zone.UTC);
 
+    /** @param isGuarded whether some rows may not reach the call, as in a branch of a CASE */
+    private record Use(Call call, boolean isGuarded) {}
+
     private final Relation input;
-    private final Map<Expression, Expression> added = new HashMap<>();
+    private final Map<Use, Expression> added = new HashMap<>();
     private final boolean eachSecond;
     private Relation current;
 
@@ -59,19 +64,27 @@ final class ClockColumns {
 
     /** The same value, from {@link #relation}. What changes each second, and is not just compared with, may stay a call. */
     Expression replace(Expression expression) {
+        return replace(expression, false);
+    }
+
+    private Expression replace(Expression expression, boolean isGuarded) {
         if (!(expression instanceof Call call) || !Clock.isIn(call)) {
             return expression;
         }
-        if (!added.containsKey(call)) {
-            added.put(call, replaceCall(call));
+        var use = new Use(call, isGuarded && ClockFailures.mayFail(call));
+        if (!added.containsKey(use)) {
+            added.put(use, replaceCall(use.call, use.isGuarded));
         }
-        return added.get(call);
+        return added.get(use);
     }
 
-    private Expression replaceCall(Call call) {
+    private Expression replaceCall(Call call, boolean isGuarded) {
         if (isDaily(call) || (eachSecond && call.function() == Function.CLOCK)) {
-            return join(JoinKind.INNER, valuesOf(List.of(call)), _ -> Expression.TRUE)
-                    .getFirst();
+            if (!isGuarded) {
+                return joinValues(call).getFirst();
+            }
+            List<Expression> found = joinValues(Expressions.unlessItFails(call), ClockFailures.witnessOf(call));
+            return ClockFailures.orFailure(found.getFirst(), call, found.getLast());
         }
         if (INEQUALITIES.contains(call.function())) {
             for (int side = 0; side < 2; side++) {
@@ -81,12 +94,15 @@ final class ClockColumns {
                     BinaryOperator<Expression> test = side == 0
                             ? (first, second) -> test(call.function(), first, second)
                             : (first, second) -> test(call.function(), second, first);
-                    return compare(test, value, cutoff, isDaily(cutoff) ? List.of("day") : List.of("minute", "day"));
+                    List<String> units = isDaily(cutoff) ? List.of("day") : List.of("minute", "day");
+                    return compare(test, value, cutoff, units, isGuarded && ClockFailures.mayFail(cutoff));
                 }
             }
         }
-        return new Call(
-                call.function(), call.arguments().stream().map(this::replace).toList(), call.type());
+        List<Expression> arguments = IntStream.range(0, call.arguments().size())
+                .mapToObj(index -> replace(call.argument(index), isGuarded || ClockFailures.guards(call, index)))
+                .toList();
+        return new Call(call.function(), arguments, call.type());
     }
 
     /**
@@ -94,7 +110,12 @@ final class ClockColumns {
      * cutoff itself, so only its rows are looked at when that moves. The periods are compared in the same way, by the next larger unit.
      */
     private Expression compare(
-            BinaryOperator<Expression> test, Expression value, Expression cutoff, List<String> units) {
+            BinaryOperator<Expression> test,
+            Expression value,
+            Expression written,
+            List<String> units,
+            boolean defersFailure) {
+        Expression cutoff = defersFailure ? Expressions.unlessItFails(written) : written;
         if (units.isEmpty()) {
             return test.apply(value, replace(cutoff));
         }
@@ -103,7 +124,7 @@ final class ClockColumns {
         var periods = new ClockColumns(
                 Relation.Sort.fence(new Relation.Aggregate(input, List.of(period), List.of())), eachSecond);
         var own = new Column(0, period.type());
-        Expression whole = periods.compare(test, own, edge, units.subList(1, units.size()));
+        Expression whole = periods.compare(test, own, edge, units.subList(1, units.size()), false);
         Expression exact = value.type().kind() == Type.Kind.DATE
                 ? new Constant(null, cutoff.type())
                 : periods.join(
@@ -111,15 +132,24 @@ final class ClockColumns {
                                 valuesOf(List.of(edge, cutoff)),
                                 clock -> test(Function.EQUAL, own, clock.getFirst()))
                         .getLast();
-        var verdicts = Relation.Sort.fence(new Relation.Project(periods.current, List.of(own, whole, exact)));
+        var columns = new ArrayList<>(List.of(own, whole, exact));
+        if (defersFailure) {
+            columns.addAll(periods.joinValues(ClockFailures.witnessOf(written)));
+        }
+        var verdicts = Relation.Sort.fence(new Relation.Project(periods.current, List.copyOf(columns)));
         List<Expression> found =
                 join(JoinKind.LEFT, verdicts, verdict -> test(Function.EQUAL, period, verdict.getFirst()));
-        return IN_UTC.call(Function.COALESCE, test.apply(value, found.getLast()), found.get(1));
+        Expression result = IN_UTC.call(Function.COALESCE, test.apply(value, found.get(2)), found.get(1));
+        return defersFailure ? ClockFailures.orFailure(result, test.apply(value, written), found.getLast()) : result;
     }
 
     /** Every row has a period, also one that a CASE keeps from the comparison. The value still fails where it is written. */
     private Expression unlessItFails(Expression value) {
         return Relations.canFailOver(input, value) ? Expressions.unlessItFails(value) : value;
+    }
+
+    private List<Expression> joinValues(Expression... ofClock) {
+        return join(JoinKind.INNER, valuesOf(List.of(ofClock)), _ -> Expression.TRUE);
     }
 
     private List<Expression> join(
