@@ -4,14 +4,22 @@ import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** What the coordinator knows of sources: they run on its node for as long as it leads, and it passes on commands. */
 public interface SourceHost {
     /** Starts the sources that are not running. Does not block. */
     void review();
+
+    /** Logs this time each second, for as long as some view uses it. Does not block. */
+    void keepTime(Supplier<Optional<ClusterTime>> time);
+
+    /** The time in views, or what it is about to be, if some view uses it. Does not block. */
+    Optional<Instant> latestTick();
 
     /** Does not block, or wait for them to end: whoever runs them next fences them. */
     void stop();

@@ -251,10 +251,12 @@ final class Coordinator {
     private void tick() {
         if (!term.hasEnded()) {
             term.wake();
+            term.clock().review();
             locks.review();
             turns.review();
             pending.review();
             if (imports.hasReached(Import.Stage.OVER)) {
+                term.sources().keepTime(term.clock()::time);
                 term.sources().review();
                 term.sinks().review();
             }

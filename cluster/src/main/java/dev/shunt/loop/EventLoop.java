@@ -14,7 +14,7 @@ public interface EventLoop extends Executor {
     /** Time since some fixed moment. It paces work and ends leases; no order of commits rests on it. */
     Duration now();
 
-    /** The time of day, only for showing to people. */
+    /** The time of day. It may jump, so no order of commits rests on it. A coordinator's is the one that the nodes agree on. */
     long wallMillis();
 
     /** The processor time that the calling thread has used, whichever that is. It stands still while the thread waits for a core. */

@@ -143,6 +143,7 @@ public interface ToWorker {
      * @param slowIn what the probe before this one said, which is how a new coordinator learns who is slow
      * @param interruptedIn the stores in which a fault last cut an epoch short, if nothing has been published since
      * @param cold whether this process has neither led a shard nor warmed up
+     * @param wallMillis this node's time of day, if the probe told the coordinator's clock
      */
     record Report(
             long incarnation,
@@ -162,7 +163,8 @@ public interface ToWorker {
             List<StoreId> interruptedIn,
             ReadableShards readable,
             boolean stopping,
-            boolean cold) {}
+            boolean cold,
+            @Since(Lease.LEVEL) Optional<Long> wallMillis) {}
 
     /** Those of which a node has the latest epoch. */
     record ReadableShards(long generation, SortedSet<ShardId> shards) {}

@@ -191,7 +191,8 @@ public final class Worker {
                 trail.interruptedIn(),
                 new ToWorker.ReadableShards(probe.latest().generation(), epochs.shardsOf(probe.latest())),
                 stop.isPresent(),
-                !coldStart.isOver());
+                !coldStart.isOver(),
+                probe.clockNanos().map(_ -> threads.loop().wallMillis()));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

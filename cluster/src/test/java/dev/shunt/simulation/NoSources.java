@@ -1,6 +1,7 @@
 package dev.shunt.simulation;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.ClusterTime;
 import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.SourceApi;
@@ -12,14 +13,24 @@ import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Supplier;
 
 /** Sources run on real threads against real servers, so a simulated cluster has none. */
 final class NoSources implements SourceHost {
     @Override
     public void review() {}
+
+    @Override
+    public void keepTime(Supplier<Optional<ClusterTime>> time) {}
+
+    @Override
+    public Optional<Instant> latestTick() {
+        return Optional.empty();
+    }
 
     @Override
     public void stop() {}

@@ -1,6 +1,7 @@
 package dev.shunt.sources;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.ClusterTime;
 import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.Json;
@@ -27,6 +28,7 @@ import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -85,7 +87,6 @@ public final class Sources implements SourceHost {
 
     @Override
     public void review() {
-        tickInto(Optional.ofNullable(withClock.get().tables().get(ClockTables.TICKS)));
         runners.values().removeIf(Runner::hasEnded);
         for (String name : register.names()) {
             runners.computeIfAbsent(name, _ -> Runner.start(name, database, register, widenedTables, isSwapping));
@@ -96,14 +97,27 @@ public final class Sources implements SourceHost {
     public void stop() {
         runners.values().forEach(Runner::stop);
         runners.clear();
-        tickInto(Optional.empty());
+        stopTicking();
     }
 
-    private synchronized void tickInto(Optional<Catalog.Writable> table) {
+    @Override
+    public synchronized void keepTime(Supplier<Optional<ClusterTime>> time) {
+        Optional<Catalog.Writable> table =
+                Optional.ofNullable(withClock.get().tables().get(ClockTables.TICKS));
         if (!table.equals(ticker.map(Ticker::table))) {
-            ticker.ifPresent(Ticker::close);
-            ticker = table.map(ticks -> new Ticker(database, ticks));
+            stopTicking();
+            ticker = table.map(ticks -> new Ticker(database, ticks, time));
         }
+    }
+
+    private synchronized void stopTicking() {
+        ticker.ifPresent(Ticker::close);
+        ticker = Optional.empty();
+    }
+
+    @Override
+    public Optional<Instant> latestTick() {
+        return ticker.map(Ticker::latest);
     }
 
     @Override

@@ -37,6 +37,7 @@ final class StatusReporter {
     private final Generations generations;
     private final LagMeter lag;
     private final LagMeter loadLag;
+    private final WrongTime wrongTime;
 
     StatusReporter(LeaderTerm term, Roster roster, Generations generations, LagMeter lag, LagMeter loadLag) {
         this.loadLag = loadLag;
@@ -44,6 +45,7 @@ final class StatusReporter {
         this.term = term;
         this.roster = roster;
         this.generations = generations;
+        wrongTime = new WrongTime(term);
     }
 
     /** The slices of a large load are published as they go, though its lag grows. */
@@ -102,11 +104,13 @@ final class StatusReporter {
                                 freeze.secondsLeft(term.loop().wallMillis()))),
                 sources,
                 sinks,
-                Stream.concat(
+                Stream.of(
                                 setAside(state),
                                 term.ledger().interim().stream()
                                         .map(interim -> describe(interim, catalog))
-                                        .filter(stale -> !stale.views().isEmpty()))
+                                        .filter(stale -> !stale.views().isEmpty()),
+                                wrongTime.in(state.journal().live(), lagSeconds).stream())
+                        .flatMap(groups -> groups)
                         .toList(),
                 awaiting(),
                 term.ledger().interim().map(_ -> describeLoad()),

@@ -114,7 +114,11 @@ final class Stamper {
                 term.loop().wallMillis(),
                 whole,
                 readers,
-                Optional.of(true).filter(_ -> term.shape().featureLevel() >= 5));
+                Optional.of(true).filter(_ -> term.shape().featureLevel() >= 5),
+                term.clock()
+                        .sinceJump()
+                        .map(Duration::toMillis)
+                        .filter(_ -> term.shape().featureLevel() >= 5));
     }
 
     boolean hasStampToGive() {

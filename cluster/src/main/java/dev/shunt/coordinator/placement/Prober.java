@@ -60,6 +60,7 @@ public final class Prober {
     private void probe(NodeId node) {
         if (term.hasEnded() || term.shape().membershipStateOf(node) == MembershipState.REMOVED) {
             roster.forget(node);
+            term.clock().forget(node);
             return;
         }
         Duration askedAt = term.loop().now();
@@ -67,6 +68,9 @@ public final class Prober {
                 term.transport().call(node, ToWorker.PROBE, probeFor(node)),
                 report -> {
                     brokenWhenHeard.put(node, term.transport().brokenConnections(node));
+                    report.wallMillis()
+                            .filter(_ -> !node.equals(term.transport().self()))
+                            .ifPresent(millis -> term.clock().heard(node, millis, askedAt));
                     roster.heard(node, report, askedAt);
                     tellShape(node, report.incarnation());
                     countRefusals(report);
@@ -74,6 +78,7 @@ public final class Prober {
                 },
                 failure -> {
                     roster.lost(node, failure);
+                    term.clock().forget(node);
                     term.loop().schedule(INTERVAL, () -> probe(node));
                 });
     }

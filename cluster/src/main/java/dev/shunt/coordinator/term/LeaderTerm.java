@@ -34,6 +34,8 @@ public final class LeaderTerm {
     private final long number;
     private final Surroundings surroundings;
     private final Runnable review;
+    private final AgreedClock clock;
+    private final EventLoop loop;
     private boolean ended;
     private boolean reviewDue;
     /** So that one which comes at each tick is logged once. */
@@ -43,6 +45,8 @@ public final class LeaderTerm {
         this.number = number;
         this.surroundings = surroundings;
         this.review = review;
+        clock = new AgreedClock(surroundings.loop(), this::shape, ledger().publishedAtMillis());
+        loop = new AgreedTimeLoop(surroundings.loop(), clock);
     }
 
     public long number() {
@@ -54,7 +58,11 @@ public final class LeaderTerm {
     }
 
     public EventLoop loop() {
-        return surroundings.loop();
+        return loop;
+    }
+
+    public AgreedClock clock() {
+        return clock;
     }
 
     public Transport transport() {

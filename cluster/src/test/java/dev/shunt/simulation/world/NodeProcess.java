@@ -19,6 +19,7 @@ public final class NodeProcess {
     private Duration taskDelay = Duration.ZERO;
 
     private Duration collectionTime = Duration.ZERO;
+    private Duration wallClockError = Duration.ZERO;
 
     public NodeProcess(World world, NodeId node, long incarnation) {
         this.world = world;
@@ -52,6 +53,14 @@ public final class NodeProcess {
 
     public List<SimulatedThread> threads() {
         return Collections.unmodifiableList(threads);
+    }
+
+    public void setWallClockWrongBy(Duration error) {
+        wallClockError = error;
+    }
+
+    Duration wallClockError() {
+        return wallClockError;
     }
 
     public boolean isAlive() {

@@ -55,7 +55,7 @@ public final class SimulatedThread implements EventLoop {
 
     @Override
     public long wallMillis() {
-        return world.now().toMillis();
+        return world.now().plus(process.wallClockError()).toMillis();
     }
 
     /** Holds up this thread alone, while the rest of its process goes on. */

@@ -135,7 +135,7 @@ public final class ShardChangelog {
                 append(pending, stamp, work);
             }
         }
-        while (!segments.isEmpty() && stamp.atMillis() - segments.getFirst().lastMillis > output.keptMillis()) {
+        while (!segments.isEmpty() && stamp.expires(segments.getFirst().lastMillis, output.keptMillis())) {
             Segment expired = segments.removeFirst();
             traces.remove(expired.trace);
             oldest = expired.last;

@@ -11,6 +11,7 @@ import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.value.Type;
 import dev.shunt.work.WorkContext;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
@@ -47,6 +48,26 @@ class ShardChangelogTest {
                             .id();
                 })
                 .doesNotHaveDuplicates();
+    }
+
+    @Test
+    void afterAJumpOfTheTimeNothingExpiresUntilItsPeriodHasTrulyPassed() {
+        assertThat(aDayLater(Optional.empty()).expires(0, output.keptMillis())).isTrue();
+        assertThat(aDayLater(Optional.of(3_000L)).expires(0, output.keptMillis()))
+                .isFalse();
+        assertThat(aDayLater(Optional.of(3_600_001L)).expires(0, output.keptMillis()))
+                .isTrue();
+    }
+
+    private Stamp aDayLater(Optional<Long> millisSinceJump) {
+        return new Stamp(
+                new ChangePosition(1, 1),
+                new CheckpointId(1, 1),
+                86_400_000,
+                List.of(output.id()),
+                Map.of(),
+                Optional.of(true),
+                millisSinceJump);
     }
 
     private long idAfterAStampIn(long generation) {
