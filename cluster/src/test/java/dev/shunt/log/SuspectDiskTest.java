@@ -11,6 +11,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SuspectDiskTest {
@@ -270,18 +271,39 @@ class SuspectDiskTest {
             eventually(
                     () -> assertThat(rig.diskOf(0).resolve("snapshots")).isDirectoryContaining("glob:**/snapshot-*"));
             rig.stop(0);
-            try (Stream<Path> files = Files.walk(rig.diskOf(0))) {
-                Files.writeString(
-                        files.filter(file -> file.toString().contains("log_inprogress"))
-                                .findAny()
-                                .orElseThrow(),
-                        "all of it is rotten");
-            }
-            rig.start(0);
-            rig.vouchFor(1);
+            vouchForARottenLog(rig);
 
             rig.assertHealthy(0);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A checkpoint takes effect before its snapshot is written",
+            withExceptions = AssertionError.class)
+    void norIfItStoppedBeforeThatHadItsSnapshot() throws IOException {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            rig.writeLittle();
+            Path obstacle = Files.createFile(rig.diskOf(0).resolve("snapshots"));
+            rig.ledger(0).checkpoint();
+            rig.stop(0);
+            Files.delete(obstacle);
+            vouchForARottenLog(rig);
+
+            assertThat(rig.ledger(rig.leader()).numbers()).hasSize(10);
+        }
+    }
+
+    private static void vouchForARottenLog(LogRig rig) throws IOException {
+        try (Stream<Path> files = Files.walk(rig.diskOf(0))) {
+            Files.writeString(
+                    files.filter(file -> file.toString().contains("log_inprogress"))
+                            .findAny()
+                            .orElseThrow(),
+                    "all of it is rotten");
+        }
+        rig.start(0);
+        rig.vouchFor(1);
     }
 
     private void growThenRestoreTheFounder(LogRig rig) throws IOException {
