@@ -296,11 +296,13 @@ class SuspectDiskTest {
 
     private static void vouchForARottenLog(LogRig rig) throws IOException {
         try (Stream<Path> files = Files.walk(rig.diskOf(0))) {
-            Files.writeString(
-                    files.filter(file -> file.toString().contains("log_inprogress"))
-                            .findAny()
-                            .orElseThrow(),
-                    "all of it is rotten");
+            Path segment = files.filter(file -> file.toString().contains("log_inprogress"))
+                    .findAny()
+                    .orElseThrow();
+            byte[] bytes = Files.readAllBytes(segment);
+            // This is past the entry that names the voter, and within the first writes.
+            bytes[150] ^= 1;
+            Files.write(segment, bytes);
         }
         rig.start(0);
         rig.vouchFor(1);
