@@ -12,3 +12,8 @@ So a live model is never turned from a live table to a new one that differs only
 An independent test of the operator's tools (model-run) found that a new source also took the bare name of a live *model*. Only a live table now counts.
 
 **Tests.** Three in `DbtProjectTest`. **Cost.** Such a project needs one line of `meta`.
+
+## What the first fix missed
+Found by an independent test of it (model-run).
+
+G8: the guard went by a model's name and direct inputs, and so missed renamed and ephemeral models. It now goes by the tables alone. Test: `DbtProjectTest`.

@@ -11,3 +11,8 @@
 **What stays.** Another text for a view that a colleague has *created*, and nobody has edited, is applied. Without a base that is just what each ordinary first edit of a shared view looks like.
 
 **Test.** `MergeTest.withoutABaseOnlyOnesOwnMigrationsAreUndoneHoweverOld` and `withoutABaseAColleaguesPunctuationMustStay`. **Cost.** Changing what a colleague last changed takes a base or `--overwrite`.
+
+## What the first fix missed
+Found by an independent test of it (model-run).
+
+G10: a `NOT` elsewhere made up for the colleague's. Four tokens in a row that their edit had removed now count as undoing it. It stays a guess. Test: `MergeTest`.

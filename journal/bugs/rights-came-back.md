@@ -17,3 +17,12 @@ A new view in a granted schema was readable with no word in the plan.
 **Tests.** `GrantMergeTest`, which draws 1,000 merges; `GrantsIT.grantsArePlannedAsMetadataAndReverted`; `MergedSwapTest`.
 
 **Cost.** A revocation queues behind a migration that edits the same grantee's rights on the same relation. Reverting the rename of a granted view needs the flag, as views have no identity beyond their names.
+
+## What the first fix missed
+Found by an independent test of it (model-run).
+
+- G5: a revocation on a relation that a colleague had renamed gave "No changes". It is refused.
+- G6: after "No changes" the base took the old statement's drop and not the new statement, whose rights then looked new. It takes a request's grants together, by their rights.
+- G7: `--select` took the drop of a split statement and only one of its parts, so a later revocation was no edit. It takes all the parts, with any edits in them.
+
+Tests: `GrantMergeTest`, `SelectorTest`.

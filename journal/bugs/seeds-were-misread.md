@@ -10,3 +10,8 @@
 | By reading: such a base also passed over edits of sources and sinks | It found today's `shunt.toml` | A file that both share counts as an unknown base |
 
 **Tests.** Three in `DbtProjectTest`, and one in `DeclarationsIT`. **Cost.** `plan --from` a bare manifest is refused once a seed has changed, and so is `--base` if an earlier release applied that seed.
+
+## What the first fix missed
+Found by an independent test of it (model-run).
+
+G9: an earlier project without its CSV files found today's by `root_path`. Those need the checksum too. Test: `DbtProjectTest`.

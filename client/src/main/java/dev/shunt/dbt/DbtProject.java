@@ -72,33 +72,30 @@ public final class DbtProject {
 
     /** The same for a project that stands for an earlier commit, whose seeds may have been edited since. */
     public List<SourceFile> earlierGraph(List<SourceFile> live, Consumer<String> warnings) throws IOException {
-        return graph(live, warnings, isDetached);
+        return graph(live, warnings, true);
     }
 
-    private List<SourceFile> graph(List<SourceFile> live, Consumer<String> warnings, boolean doubtsSeeds)
+    private List<SourceFile> graph(List<SourceFile> live, Consumer<String> warnings, boolean earlier)
             throws IOException {
         var names = new RelationNames(nodes.values(), WrittenDefinition.allIn(live));
         nodes.replaceAll((_, node) -> names.named(node));
-        ofType("model")
-                .forEach(model -> names.requireSameTables(
-                        model,
-                        model.inputs().stream()
-                                .filter(nodes::containsKey)
-                                .map(nodes::get)
-                                .toList()));
         var tables = new SourceTables(live, ofType("source"));
+        names.requireNoneLeavesItsTable(ofType("source").stream()
+                .filter(source -> tables.has(source.name()))
+                .toList());
         requireInputs(tables);
         requireDistinctNames(tables);
         var files = new ArrayList<>(tables.files());
         var indexes = new ModelIndexes(warnings);
         for (ManifestNode seed : ofType("seed")) {
-            SourceFile view = doubtsSeeds
-                    ? Seeds.asCompiled(seed, fileOf(seed), live)
-                    : Seeds.view(
-                            seed,
-                            fileOf(seed)
-                                    .orElseThrow(() -> new IOException(
-                                            "The rows of " + seed.label() + " are not in the manifest, and there is no "
+            SourceFile view =
+                    earlier && (isDetached || !Files.isRegularFile(rootOf(seed).resolve(seed.path())))
+                            ? Seeds.asCompiled(seed, fileOf(seed), live)
+                            : Seeds.view(
+                                    seed,
+                                    fileOf(seed)
+                                            .orElseThrow(() -> new IOException("The rows of " + seed.label()
+                                                    + " are not in the manifest, and there is no "
                                                     + rootOf(seed).resolve(seed.path()) + ".")));
             files.add(ModelGrants.addTo(view, seed, warnings));
             indexes.collect(seed, files.getLast());

@@ -5,8 +5,8 @@ import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * Decides which of a project's relations keep their schema: those that ask to, are live under it, or need it to differ from
@@ -58,22 +58,21 @@ final class RelationNames {
         return true;
     }
 
-    /** Refuses to turn a live model from a table to a new, empty one that differs only in its schema. All have their final names. */
-    void requireSameTables(ManifestNode model, List<ManifestNode> inputs) {
-        List<String> left = Stream.ofNullable(live.get(model.name()))
+    /** Refuses a new table beside one that differs only in its schema, that views read, and that no source names any more. All have their final names. */
+    void requireNoneLeavesItsTable(List<ManifestNode> sources) {
+        Set<String> named = sources.stream().map(ManifestNode::name).collect(Collectors.toSet());
+        List<String> left = live.values().stream()
                 .flatMap(view -> view.inputs().stream())
-                .filter(this::isLiveTable)
-                .filter(table -> inputs.stream().noneMatch(input -> input.name().equals(table)))
+                .filter(table -> isLiveTable(table) && !named.contains(table))
+                .distinct()
                 .toList();
-        for (ManifestNode source : inputs) {
+        for (ManifestNode source : sources) {
             for (String table : left) {
-                if (isSource(source)
-                        && !live.containsKey(source.name())
-                        && withoutSchema(table).equals(withoutSchema(source.name()))) {
+                if (!live.containsKey(source.name()) && withoutSchema(table).equals(withoutSchema(source.name()))) {
                     throw new IllegalArgumentException(
-                            ("%s reads the live table %s, and %s would now be a new, empty table %s. Give the source its earlier schema"
-                                            + " and keep_schema again, or first apply a CREATE TABLE %4$s, with /* renamed from %2$s */ to keep the rows.")
-                                    .formatted(model.label(), table, source.label(), source.name()));
+                            ("Views read the live table %s, and %s would now be a new, empty table %s. Give the source its earlier schema"
+                                            + " and keep_schema again, or first apply a CREATE TABLE %3$s, with /* renamed from %1$s */ to keep the rows.")
+                                    .formatted(table, source.label(), source.name()));
                 }
             }
         }

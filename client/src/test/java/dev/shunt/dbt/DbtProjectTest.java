@@ -301,6 +301,8 @@ class DbtProjectTest {
         source("orders").withObject("/config/meta").put("keep_schema", true);
 
         assertThatThrownBy(() -> graph(live)).hasMessageContaining("a new, empty table raw.raw_orders");
+        model("stg_orders").put("alias", "renamed");
+        assertThatThrownBy(() -> graph(live)).hasMessageContaining("a new, empty table raw.raw_orders");
     }
 
     @Test
@@ -350,6 +352,18 @@ class DbtProjectTest {
         Files.writeString(file, "code,country\nDE,Third");
         assertThatThrownBy(() -> earlier.earlierGraph(edited, warnings::add))
                 .hasMessageContainingAll("seed countries", "checkout");
+    }
+
+    @Test
+    void norDoesAnEarlierProjectThatLacksItsSeeds() throws IOException {
+        Path today = Files.createDirectories(project.resolve("today/seeds")).getParent();
+        Files.delete(project.resolve("seeds/countries.csv"));
+        Files.writeString(today.resolve("seeds/countries.csv"), "code,country\nDE,New");
+        manifest.withObject("/nodes/seed.teashop.countries").put("root_path", today.toString());
+        var earlier =
+                DbtProject.ofManifest(Files.writeString(project.resolve("target/manifest.json"), manifest.toString()));
+
+        assertThatThrownBy(() -> earlier.earlierGraph(List.of(), warnings::add)).hasMessageContaining("checksum");
     }
 
     private String asApplied() throws IOException {

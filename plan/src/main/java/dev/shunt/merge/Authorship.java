@@ -14,6 +14,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /** Who changed which definition, as far as the cluster remembers. */
 public final class Authorship {
@@ -21,6 +24,7 @@ public final class Authorship {
     private static final Pattern WORD = Pattern.compile("[\\p{L}\\p{N}_]+|[-+*/%<>=!|~^&#@?]+");
     private static final Pattern TOKEN = Pattern.compile("'[^']*'|\"[^\"]*\"|" + WORD.pattern() + "|\\S");
     private static final int MOST_NAMES = 8;
+    private static final int TOKENS_IN_A_PHRASE = 4;
 
     private final List<PastMigration> newestFirst;
     private final long nowMillis;
@@ -107,6 +111,9 @@ public final class Authorship {
         if (earlier.before().isEmpty()) {
             return false;
         }
+        if (bringsBackAPhrase(edit, earlier)) {
+            return true;
+        }
         List<String> was = wordsOf(earlier.sqlBefore());
         List<String> became = wordsOf(earlier.sqlAfter());
         Map<String, Integer> theirs = gains(was, became);
@@ -133,6 +140,18 @@ public final class Authorship {
                 ? List.of()
                 : became.subList(
                         Math.max(0, Math.min(start, end) - 1), Math.min(became.size(), Math.max(start, end) + 1));
+    }
+
+    /** As {@code WHERE n IS NULL AND m IS NOT NULL} does after {@code n} got its {@code NOT}, though the words add up. */
+    private static boolean bringsBackAPhrase(DefinitionEdit edit, DefinitionEdit earlier) {
+        Set<List<String>> gone = phrasesOf(earlier.sqlBefore()).collect(Collectors.toCollection(HashSet::new));
+        Stream.concat(phrasesOf(earlier.sqlAfter()), phrasesOf(edit.sqlBefore()))
+                .forEach(gone::remove);
+        return phrasesOf(edit.sqlAfter()).anyMatch(gone::contains);
+    }
+
+    private static Stream<List<String>> phrasesOf(Optional<String> sql) {
+        return tokensOf(sql).stream().gather(Gatherers.windowSliding(TOKENS_IN_A_PHRASE));
     }
 
     private static List<String> tokensOf(Optional<String> sql) {

@@ -61,6 +61,16 @@ record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship a
                                 .orElse(""));
     }
 
+    String ofRevokingOnMissing(String relation) {
+        return ("You revoke a right on %s, but that was renamed or dropped%s.\n\nNothing was changed. Make the edit in a new shunt export, under the live name.")
+                .formatted(
+                        relation,
+                        authorship
+                                .lastToEdit(relation)
+                                .map(last -> " in " + last.inWords())
+                                .orElse(""));
+    }
+
     String ofRevoked(List<Right> rights) {
         return "This would give back rights that somebody else has revoked:\n  %s\n\nNothing was changed. Take them out of your grants, or apply with --overwrite."
                 .formatted(rights.stream().map(Right::inWords).sorted().collect(Collectors.joining("\n  ")));

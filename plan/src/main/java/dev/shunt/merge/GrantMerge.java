@@ -2,9 +2,11 @@ package dev.shunt.merge;
 
 import dev.shunt.algebra.Grant;
 import dev.shunt.algebra.Privilege;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.DefinitionText;
 import dev.shunt.sql.text.GraphText;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -48,6 +50,29 @@ public final class GrantMerge {
         return Stream.concat(Right.before(edits).stream(), Right.after(edits).stream())
                 .map(right -> "the rights of %s on %s".formatted(right.grantee(), right.target()))
                 .distinct()
+                .toList();
+    }
+
+    public static boolean isOfAGrant(DefinitionEdit edit) {
+        return Right.in(edit.name(), edit.sqlBefore().or(edit::sqlAfter))
+                .findAny()
+                .isPresent();
+    }
+
+    /** Whether each right that these edits of the base add is live, and none that they remove. */
+    public static boolean areLive(List<DefinitionEdit> edits, List<SourceFile> base, GraphText live) {
+        var merge = new GrantMerge(live, new GraphText(base), edits);
+        return merge.gained().isEmpty() && Collections.disjoint(merge.removed, merge.liveRights);
+    }
+
+    /** The relations on which the folder revokes a right, and which it has though they are not live. They may have another name now. */
+    List<String> revokedOnMissing() {
+        return removed.stream()
+                .filter(right -> !right.isOnSchema())
+                .map(Right::target)
+                .filter(name -> folder.get(name).isPresent() && live.get(name).isEmpty())
+                .distinct()
+                .sorted()
                 .toList();
     }
 

@@ -80,14 +80,15 @@ public final class Merge {
         if (!requested.overwrite()) {
             requireNoneRevoked(merge.revokedUnderAnotherName());
         }
+        for (String relation : merge.revokedOnMissing()) {
+            if (edits.stream().noneMatch(edit -> edit.name().equals(relation))) {
+                throw new Refusal(conflicts().ofRevokingOnMissing(relation));
+            }
+        }
         List<DefinitionEdit> narrowed = merge.narrowed(edits);
         edits.clear();
         edits.addAll(narrowed);
-        edits.stream()
-                .filter(edit -> Right.in(edit.name(), edit.sqlBefore().or(edit::sqlAfter))
-                        .findAny()
-                        .isPresent())
-                .forEach(edit -> seen.add(edit.name()));
+        edits.stream().filter(GrantMerge::isOfAGrant).forEach(edit -> seen.add(edit.name()));
     }
 
     private void requireNoneRevoked(List<Right> revoked) {

@@ -104,6 +104,27 @@ class GrantMergeTest {
                 .hasMessageNotContaining("staff");
     }
 
+    @Test
+    void aRevocationAfterAColleaguesRenameIsNotPassedOver() {
+        String base = TABLES + "GRANT SELECT ON t TO staff, contractor;";
+        String bobs = base.replace("TABLE t", "TABLE pay /* renamed from t */").replace("ON t", "ON pay");
+        for (String anns : List.of(TABLES, base.replace(", contractor", ""))) {
+            assertThatThrownBy(() -> tracked(text(base), text(bobs), text(anns)))
+                    .hasMessageContaining("revoke a right on t");
+        }
+    }
+
+    @Test
+    void anEditIsLiveByItsRightsAndNotByItsText() {
+        GraphText base = text(TABLES + "GRANT SELECT ON t TO staff, contractor, intern;");
+        var edits = base.editsTo(text(TABLES + "GRANT SELECT ON t TO staff, contractor;"));
+
+        assertThat(GrantMerge.areLive(edits, base.files(), text(TABLES + "GRANT SELECT ON t TO staff;")))
+                .isTrue();
+        assertThat(GrantMerge.areLive(edits, base.files(), text(TABLES + "GRANT SELECT ON t TO intern;")))
+                .isFalse();
+    }
+
     private static AccessGains gains(String before, String after) {
         var options = new PlanOptions(false, false, false, Optional.empty());
         GraphVersion live = new Planner()

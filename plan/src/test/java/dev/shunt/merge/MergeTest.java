@@ -120,6 +120,8 @@ class MergeTest {
             id > 200            | id > 100 AND v > 0            | true
             id > 200            | id > 300                      | true
             (id > 100)          | id > 300                      | true
+            id > 200            | id > 100 AND v > 200          | true
+            NOT id > 100        | id > 100 AND NOT v > 0        | true
             id > 100 + id       | id > 100 + v                  | true
             id > 100 OR v > 100 | id > 100 OR v > 7             | true
             100 > id            | id > 100 AND v > 0            | true

@@ -41,7 +41,7 @@ public final class Selector {
 
     /** With nothing to select, it starts from all. */
     public List<DefinitionEdit> pick(List<String> select, List<String> exclude) {
-        var names = new HashSet<>(select.isEmpty() ? paths.keySet() : withGrants(union(select)));
+        var names = new HashSet<>(select.isEmpty() ? paths.keySet() : withSuccessors(withGrants(union(select))));
         names.removeAll(withGrants(union(exclude)));
         return edits.stream().filter(edit -> names.contains(edit.name())).toList();
     }
@@ -50,14 +50,35 @@ public final class Selector {
     private Set<String> withGrants(Set<String> names) {
         var all = new HashSet<>(names);
         for (DefinitionEdit edit : edits) {
-            DefinitionText text = edit.after().or(edit::before).orElseThrow();
-            WrittenDefinition written = WrittenDefinition.allIn(List.of(new SourceFile(text.path(), text.sql())))
-                    .getFirst();
+            WrittenDefinition written = parsed(edit);
             if (written.isGrant() && written.inputs().stream().anyMatch(names::contains)) {
                 all.add(edit.name());
             }
         }
         return all;
+    }
+
+    /** A grant that goes may name other relations too. Their grants come along, or the base would lose rights that stay live. */
+    private Set<String> withSuccessors(Set<String> names) {
+        var all = new HashSet<>(names);
+        Set<String> grants;
+        do {
+            Set<String> relations = edits.stream()
+                    .filter(edit -> edit.after().isEmpty() && all.contains(edit.name()))
+                    .map(Selector::parsed)
+                    .filter(WrittenDefinition::isGrant)
+                    .flatMap(grant -> grant.inputs().stream())
+                    .collect(Collectors.toSet());
+            grants = withGrants(relations);
+            grants.removeAll(relations);
+        } while (all.addAll(grants));
+        return all;
+    }
+
+    private static WrittenDefinition parsed(DefinitionEdit edit) {
+        DefinitionText text = edit.after().or(edit::before).orElseThrow();
+        return WrittenDefinition.allIn(List.of(new SourceFile(text.path(), text.sql())))
+                .getFirst();
     }
 
     private Set<String> union(List<String> selectors) {

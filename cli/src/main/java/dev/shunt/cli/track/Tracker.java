@@ -8,6 +8,7 @@ import dev.shunt.cli.input.GraphInput;
 import dev.shunt.cli.track.BaseFile.Contents;
 import dev.shunt.cli.track.BaseFile.Pending;
 import dev.shunt.client.AdminClient;
+import dev.shunt.merge.GrantMerge;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import java.util.ArrayList;
@@ -144,8 +145,14 @@ public record Tracker(BaseFile file, AdminClient client) {
     private List<SourceFile> withThoseLive(List<SourceFile> base, List<DefinitionEdit> edits) {
         var live = new GraphText(client.liveSources());
         var taken = new ArrayList<DefinitionEdit>();
+        // A grant may be live in other statements. Half of an edit would make its rights look new, or lose them.
+        boolean takesGrants = base.isEmpty() || GrantMerge.areLive(edits, base, live);
         for (DefinitionEdit edit : edits) {
-            if (base.isEmpty() && live.isTable(edit.name())) {
+            if (GrantMerge.isOfAGrant(edit)) {
+                if (takesGrants) {
+                    taken.add(edit);
+                }
+            } else if (base.isEmpty() && live.isTable(edit.name())) {
                 taken.add(new DefinitionEdit(edit.name(), edit.before(), live.get(edit.name())));
             } else if (base.isEmpty() || live.sqlOf(edit.name()).equals(edit.sqlAfter())) {
                 taken.add(edit);

@@ -26,6 +26,20 @@ class SelectorTest {
             List.of(view("marts/finance/mid", "TABLE t"), view("marts/gone", "TABLE t"));
 
     @Test
+    void aGrantThatIsSplitIsPickedWhole() {
+        var base = List.of(new SourceFile(
+                "g.sql", "CREATE TABLE a (id INT); CREATE TABLE b (id INT); GRANT SELECT ON a, b TO x;"));
+        var split =
+                List.of(new SourceFile("g.sql", base.getFirst().text().replace("a, b", "a TO x; GRANT SELECT ON b")));
+        var selector = new Selector(
+                new GraphInput(Path.of(""), split), new GraphText(split), GraphText.editsBetween(base, split));
+
+        assertThat(selector.pick(List.of("a"), List.of()))
+                .extracting(DefinitionEdit::name)
+                .contains("grant select on b to x");
+    }
+
+    @Test
     void aGrantComesAndGoesWithItsView() {
         String views = "CREATE VIEW a AS SELECT 1; CREATE VIEW b AS SELECT 2;";
         var before = new GraphText(List.of(new SourceFile("g.sql", views + "GRANT SELECT ON a TO x")));
