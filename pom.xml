@@ -249,7 +249,7 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <!-- For @ExpectedToFail, on the tests of docs/limitations.md. -->
+      <!-- For @ExpectedToFail, on the tests of the README's known issues and of docs/limitations.md. -->
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>
