@@ -14,8 +14,11 @@ import dev.shunt.estimate.Pacing;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
+import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.value.Since;
+import java.util.ArrayDeque;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -196,10 +199,28 @@ public record Migration(
     }
 
     /** Why the new version must not go live: a row that fails one of the checks that it adds. */
-    public Optional<String> obstacle(List<RowFailure> failures) {
+    public Optional<String> obstacle(GraphVersion live, List<RowFailure> failures) {
         var added = new LinkedHashMap<String, List<StoreId>>();
         plan.work().forEach((view, work) -> added.put(view, work.checks()));
+        added.entrySet().removeIf(view -> view.getValue().isEmpty() || isOnlyBuiltAgain(view.getKey(), live));
         return obstacle(added, failures);
+    }
+
+    /** It and all views above it stay as they are. Say, it was set aside together with an edited view, as all are after a conversion. */
+    private boolean isOnlyBuiltAgain(String view, GraphVersion live) {
+        var seen = new HashSet<String>();
+        var open = new ArrayDeque<>(List.of(view));
+        while (!open.isEmpty()) {
+            String name = open.remove();
+            Optional<ViewDigest> before = Optional.ofNullable(live.views().get(name));
+            if (footprint.edited().contains(name)
+                    || !before.equals(Optional.ofNullable(plan.next().views().get(name)))) {
+                return false;
+            }
+            before.ifPresent(
+                    digest -> digest.inputs().stream().filter(seen::add).forEach(open::add));
+        }
+        return !footprint.edited().contains(Definition.TimeZone.NAME);
     }
 
     /** The same, for some views' checks. */

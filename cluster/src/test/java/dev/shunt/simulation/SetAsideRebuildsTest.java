@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -23,6 +24,7 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -58,6 +60,31 @@ class SetAsideRebuildsTest {
 
         assertThat(status().setAside()).isEmpty();
         assertThat(cluster.state().published().failures()).isNotEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A hold that begins again, as after a conversion, is rolled back for a row that came while it was held",
+            withExceptions = BrokenPromise.class)
+    void aHoldThatBeginsAgainOutlastsAFailingRow() {
+        var options = new PlanOptions(false, false, false, Optional.empty()).holding(true);
+        long id = rehearsal
+                .await(cluster.operator
+                        .editInAView("odds", "SELECT sum(100 / (region - 777)) AS odds FROM customers", options)
+                        .thenCompose(cluster.operator::follow))
+                .id();
+        rehearsal.await(rehearsal.write(List.of(new Put("customers", 1_000, List.of(777), 1))));
+        world.runFor(ofSeconds(5));
+        assertThat(journal().running(id).orElseThrow().phase()).isEqualTo(Phase.HELD);
+        // Or the audit would end the run at the rollback.
+        cluster.audits.migrations().cancelling(id);
+
+        beginAgain(id);
+        world.runFor(ofSeconds(20));
+
+        promised(() ->
+                assertThat(journal().running(id)).as(() -> ended(id).detail()).isPresent());
     }
 
     @Test
@@ -166,9 +193,9 @@ class SetAsideRebuildsTest {
     @Test
     @ExpectedToFail(
             value = "K12: a migration that heavy writes make begin again passes its window",
-            withExceptions = AssertionError.class)
+            withExceptions = BrokenPromise.class)
     void oneThatBeginsAgainEndsWithinItsWindow() {
-        var budget = new Budget(Optional.of(50_000L), Optional.empty(), Optional.empty(), Optional.of(2e-6));
+        var budget = new Budget(Optional.of(50_000L), Optional.empty(), Optional.empty(), Optional.of(3e-4));
         long id = begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget);
         long windowEnds = world.now().toMillis() + 50_000;
         for (int i = 0; i < 6; i++) {
@@ -182,7 +209,7 @@ class SetAsideRebuildsTest {
         world.runUntil(
                 "its end", Calm.PATIENCE, () -> journal().history().find(id).isPresent());
 
-        assertThat(world.now().toMillis()).as("its end").isLessThan(windowEnds);
+        promised(() -> assertThat(world.now().toMillis()).as("its end").isLessThan(windowEnds));
     }
 
     @Test

@@ -466,6 +466,7 @@ final class EpochDriver {
             checkpoints.progressed(build.after(
                     reports,
                     Optional.of(point).filter(_ -> isWhole.test(build)),
+                    term.state().journal().live(),
                     failures,
                     reason -> workers.attempt(new Step.RollBack(
                             build.migration(), reason, term.loop().wallMillis()))));

@@ -10,6 +10,7 @@ import dev.shunt.estimate.Countdown;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import java.util.List;
@@ -100,6 +101,7 @@ final class MigrationBuild {
     FillProgress after(
             List<EpochReport> reports,
             Optional<CommitPoint> wholePoint,
+            GraphVersion live,
             List<RowFailure> failures,
             Consumer<String> rollBack) {
         backfillsDone = reports.stream()
@@ -111,7 +113,7 @@ final class MigrationBuild {
         filled |= justFilled;
         // What was judged once is not judged again after a failover, or that alone could end a hold.
         Optional<String> obstacle = justFilled && !atStart.progress().finished()
-                ? atStart.migration().obstacle(failures)
+                ? atStart.migration().obstacle(live, failures)
                 : Optional.empty();
         obstacle.ifPresent(rollBack);
         var scans = new TreeMap<ScanId, ScanCount>();

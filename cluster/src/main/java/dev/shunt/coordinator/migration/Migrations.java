@@ -130,7 +130,7 @@ public final class Migrations {
                 .map(Interim::publication)
                 .orElseGet(() -> term.state().published())
                 .failures();
-        return held.obstacle(failures)
+        return held.obstacle(term.state().journal().live(), failures)
                 .or(() ->
                         held.obstacle(held.retakenChecks(term.state().journal().live()), failures))
                 .map(obstacle -> CompletableFuture.completedFuture(refusal(
