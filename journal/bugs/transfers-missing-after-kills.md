@@ -24,4 +24,7 @@ When we emptied the file ourselves, no transfer was missing, but **there were ei
 
 **Fix.** In a table without a key they are compared with the snapshot's rows, like those from during it, and stop the source.
 
-**Test.** `DebeziumOrderIT.anInsertionFromBeforeASnapshotThatIsSentAfterItDoesNotDoubleARowWithoutAKey`. As that stop is right, `DebeziumCrashIT` now kills the worker only while the file is whole.
+**Test.** `DebeziumOrderIT.anInsertionFromBeforeASnapshotThatIsSentAfterItDoesNotDoubleARowWithoutAKey`.
+
+**A fault test was changed.** `DebeziumCrashIT.noReadShowsAWrongTotal` demands all rows, so it would fail at that rightful stop. It now kills the worker only while the file is whole. An independent check (model-run)
+found that weaker, so `afterAKillThatEmptiesTheOffsetsTheSourceHasAllRowsOrStops` has the other kill every time, under the same workload and readers.

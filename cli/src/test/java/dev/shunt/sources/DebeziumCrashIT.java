@@ -3,9 +3,11 @@ package dev.shunt.sources;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import dev.shunt.testing.Repeater;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -36,6 +38,16 @@ class DebeziumCrashIT {
 
     @Test
     void noReadShowsAWrongTotal() throws Exception {
+        transferWhileKilling(KILLS, false);
+    }
+
+    /** A kill empties the worker's file if it comes while that is being saved. The connector then takes a snapshot on its old slot. */
+    @Test
+    void afterAKillThatEmptiesTheOffsetsTheSourceHasAllRowsOrStops() throws Exception {
+        transferWhileKilling(1, true);
+    }
+
+    private void transferWhileKilling(int kills, boolean emptiesOffsets) throws Exception {
         var seen = new AtomicLong();
         try (var broker = new KafkaBroker(folder.resolve("kafka"));
                 var origin = new Upstream();
@@ -67,17 +79,34 @@ class DebeziumCrashIT {
             try (var _ = new Repeater(_ -> look(reader, seen))) {
                 try (var _ = new Repeater(_ -> transfer(left, 0));
                         var _ = new Repeater(_ -> transfer(right, 100))) {
-                    for (int kill = 0; kill < KILLS; kill++) {
+                    for (int kill = 0; kill < kills; kill++) {
                         long before = Long.parseLong(origin.value("SELECT count(*) FROM transfers"));
                         eventually(() -> assertThat(seen.get())
                                 .as(() -> rig.status("bank").toString())
                                 .isGreaterThan(before + 100));
-                        connect.killKeepingOffsets();
+                        if (emptiesOffsets) {
+                            connect.kill();
+                            Files.write(folder.resolve("connect/offsets"), new byte[0]);
+                        } else {
+                            connect.killKeepingOffsets();
+                        }
                         if (kill % 2 == 1) {
                             rig.declare(Map.of());
                             rig.declare(source);
                         }
                         connect.start();
+                    }
+                }
+                if (emptiesOffsets) {
+                    eventually(() -> assertThat(rig.status("bank"))
+                            .matches(
+                                    status -> status.state() == State.STOPPED
+                                            || rig.query(TOTALS).equals(origin.query(TOTALS)),
+                                    "stopped, or equal to its origin"));
+                    if (rig.status("bank").state() == State.STOPPED) {
+                        rig.await("bank", State.STOPPED, "take a new snapshot");
+                        assertThat(rig.query(TOTALS).getFirst()).startsWith("0", "0");
+                        return;
                     }
                 }
                 rig.awaitSame(origin, TOTALS);
