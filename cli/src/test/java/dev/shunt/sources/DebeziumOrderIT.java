@@ -1,5 +1,6 @@
 package dev.shunt.sources;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -7,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
@@ -799,6 +801,42 @@ class DebeziumOrderIT {
         end(2, "b", 1);
         follow("a", "b");
         awaitRows("a 1 old", "b 1 x");
+    }
+
+    @Test
+    @ExpectedToFail(value = "Debezium sends MySQL's 0000-00-00 as day 0", withExceptions = BrokenPromise.class)
+    void mysqlsZeroDateDoesNotBecomeADayOf1970() throws Exception {
+        List<String> landed = afterMySqlsSnapshotOf("date NOT NULL", "DATE", "0");
+        promised(() -> assertThat(landed).doesNotContain("1970-01-01"));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A snapshot has only six digits of MySQL's FLOAT, so 1234567 comes as 1234570",
+            withExceptions = BrokenPromise.class)
+    void mysqlsFloatIsNotRoundedByASnapshot() throws Exception {
+        List<String> landed = afterMySqlsSnapshotOf("float DEFAULT NULL", "FLOAT8", "1234570.0");
+        promised(() -> assertThat(landed).isSubsetOf("1234567"));
+    }
+
+    /** The value that lands for one that was sent so, or none if the source stops. */
+    private List<String> afterMySqlsSnapshotOf(String typeThere, String typeHere, String sent) throws Exception {
+        useMySql();
+        settings.put("enable.time.adjuster", "false");
+        columns = "`id` int NOT NULL, `v` " + typeThere;
+        graph += "CREATE TABLE t_%s (id INT PRIMARY KEY, v %s);".formatted(name, typeHere);
+        rig.cluster.apply(graph);
+        broker.createTopic(topic("t"), 1);
+        beginSnapshot(1);
+        counts.put("t", 1);
+        send("t", 0, 1, snapshotRow(1, "last").replace("\"old\"", sent));
+        announceCounts(clock);
+        follow("t");
+        String values = "SELECT v FROM t_" + name;
+        eventually(() -> assertThat(rig.status("source"))
+                .matches(status ->
+                        status.state() == State.STOPPED || !rig.query(values).isEmpty()));
+        return rig.query(values).stream().map(List::getFirst).toList();
     }
 
     private double lagAfter(ThrowingCallable heartbeat) {

@@ -127,6 +127,12 @@ final class KafkaConnect implements AutoCloseable {
         ask("DELETE", name + "/offsets", "");
     }
 
+    /** For one that is stopped. It goes on from that place in the log when it is resumed. */
+    void advance(String name, long lsn) {
+        String offsets = ask("GET", name + "/offsets", "");
+        ask("PATCH", name + "/offsets", offsets.replaceAll("(\"lsn\\w*\"):\\d+", "$1:" + lsn));
+    }
+
     /** As docs/sources.md says to. The origin runs this while there is no slot. */
     void takeAnotherSnapshot(String name, Upstream origin, String meanwhile) {
         stop(name);
@@ -191,8 +197,13 @@ final class KafkaConnect implements AutoCloseable {
 
     /** Follows the connector's tables of these names into tables of the same names. */
     SourceSpec source(String name, Optional<String> rejects, String... tables) {
+        return sourceAt(addressOf(name), name, rejects, tables);
+    }
+
+    /** As {@link #source}, but it reads the connector's settings from this address or file. */
+    SourceSpec sourceAt(String connector, String name, Optional<String> rejects, String... tables) {
         SourceSpec.Kafka kafka = Json.read(
-                Json.write(Map.of("brokers", broker.address(), "format", "debezium", "connector", addressOf(name))),
+                Json.write(Map.of("brokers", broker.address(), "format", "debezium", "connector", connector)),
                 SourceSpec.Kafka.class);
         return new SourceSpec(
                 Arrays.stream(tables).collect(Collectors.toMap(table -> table, table -> name + ".public." + table)),
