@@ -9,6 +9,7 @@ import dev.shunt.coordinator.term.Surroundings;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.ledger.Ledger;
+import dev.shunt.loop.ThreadLoop;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.WritePart;
@@ -27,6 +28,9 @@ class WriteIntakeTest {
     @Since(Format.FIRST_FEATURE_LEVEL)
     private record Novelty() {}
 
+    /** It is given no task, and so starts no thread. */
+    private final ThreadLoop loop = new ThreadLoop("coordinator");
+
     @Test
     @SuppressWarnings("unchecked") // No part of a write is that new yet, so one stands in for its source offset.
     void aWriteThatIsTooNewForTheClusterIsRefusedBeforeItJoinsABatch() {
@@ -34,7 +38,7 @@ class WriteIntakeTest {
                 .atFeatureLevel(Format.FIRST_FEATURE_LEVEL - 1);
         Ledger ledger = new CoordinatorService(null).ledger();
         var term = new LeaderTerm(
-                1, new Surroundings(null, null, null, ledger, behind, null, null, null, null, null, null), () -> {});
+                1, new Surroundings(loop, null, null, ledger, behind, null, null, null, null, null, null), () -> {});
         var novel = (Optional<SourceOffset>) (Optional<?>) Optional.of(new Novelty());
         var conditions = new WritePart.Conditions(new long[0], KeysRead.NONE, novel, Optional.empty());
         var part = new WritePart(new WritePart.Id(1, 1), 1, 0, 0, ChangeBlock.EMPTY, Optional.of(conditions));
@@ -50,7 +54,7 @@ class WriteIntakeTest {
         Ledger ledger = new CoordinatorService(null).ledger();
         var limits = new Limits(1, 1, 1, 1, 10, 100);
         var term = new LeaderTerm(
-                1, new Surroundings(null, null, null, ledger, null, limits, null, null, null, null, null), () -> {});
+                1, new Surroundings(loop, null, null, ledger, null, limits, null, null, null, null, null), () -> {});
         var answer = new CompletableFuture<WriteResult>();
         term.end();
 
