@@ -7,10 +7,12 @@ Likewise, `INSERT ... SELECT` from a stopped view overwrote rows that had been w
 
 **Cause.** An `UPDATE` or a `DELETE` depended only on the rows that it wrote. And every dependency was as of the snapshot, not as of the view that was read.
 
-**Fix.** The commit also depends on each key that the `WHERE` names, as of the earliest point that the statement read.
+**Fix.** After an `UPDATE` or a reading `DELETE` that may have missed a row, each plain `INSERT` into that table depends on its key as of that statement's point.
+A statement's point is the earliest that it read. Our first fix depended on the keys that the `WHERE` names. An independent test of it (model-run) got past that with
+`1 = 1 AND id = 7`, a join and a cast, so not knowing the keys is now the safe case.
 
 **Test.** `LostUpdatesTest`.
 
 **Cost.** Such transactions now get `40001`.
 
-**Left.** A statement that names no keys, as with a range or a join, still does not notice a row that comes later. Nor does PostgreSQL's, but its `INSERT` would then fail.
+**Left.** A `COPY` after such a statement stays blind.

@@ -45,6 +45,10 @@ class LostUpdatesTest {
                 "UPDATE item SET qty = qty + 1 WHERE id = 7",
                 "UPDATE item SET qty = qty + 1 WHERE id IN (1, 7) AND qty >= 0",
                 "UPDATE item SET qty = qty + 1 WHERE id IN (" + "8, ".repeat(200) + "7)",
+                "UPDATE item SET qty = qty + 1 WHERE 1 = 1 AND id = 7.0",
+                "UPDATE item SET qty = qty + 1 WHERE id BETWEEN 5 AND 9",
+                "UPDATE item SET qty = (SELECT max(a) FROM pair) WHERE id = 7",
+                "UPDATE item SET qty = n FROM (VALUES (7, 1)) v (k, n) WHERE id = k",
                 "UPDATE item SET id = 9 WHERE id = 7",
                 "DELETE FROM item WHERE id = 7 RETURNING qty");
     }
@@ -58,6 +62,15 @@ class LostUpdatesTest {
 
         assertConflict("COMMIT");
         assertThat(Postgres.query(second, "SELECT qty FROM item WHERE id = 7")).containsExactly(List.of("5"));
+    }
+
+    @Test
+    void anUpdateThatFoundItsRowLeavesLaterInsertsBlind() throws SQLException {
+        execute(first, "BEGIN; UPDATE item SET qty = qty + 1 WHERE id = 1");
+        execute(second, "INSERT INTO item (id, qty) VALUES (7, 5)");
+        execute(first, "INSERT INTO item (id, qty) VALUES (7, 1); COMMIT");
+
+        assertThat(Postgres.query(first, "SELECT qty FROM item WHERE id = 7")).containsExactly(List.of("1"));
     }
 
     @Test

@@ -49,6 +49,7 @@ public final class Transaction {
     private final Database database;
     private final Cancellation cancellation;
     private final WriteMemory.Account memory;
+    private final Map<StoreId, CommitPoint> missedAt = new HashMap<>();
     private final Set<OpenCursor> cursors = new HashSet<>();
     /** The definitions that its rows were checked against. */
     private final Map<String, Catalog.Writable> tables = new LinkedHashMap<>();
@@ -401,6 +402,19 @@ public final class Transaction {
         }
     }
 
+    /** Says that an UPDATE or a DELETE at this point may have looked for a row that was not there. */
+    public void mayHaveMissedRows(StoreId table, CommitPoint readAt) {
+        missedAt.putIfAbsent(table, readAt);
+    }
+
+    /** "Update, or else insert" must not overwrite a row that came between the two. In PostgreSQL that INSERT would fail. */
+    public void guardAgainstMissedRow(RowChange insertion) {
+        CommitPoint readAt = missedAt.get(insertion.table());
+        if (readAt != null) {
+            dependOn(insertion.table(), insertion.key(), readAt);
+        }
+    }
+
     public void dependOn(StoreId table, byte[] key, CommitPoint readAt) {
         buffer.add(new Write.KeyRead(table, key, readAt));
     }
@@ -526,6 +540,7 @@ public final class Transaction {
             buffer = new WriteBuffer(database, memory::charge, LOAD_BYTES);
             tables.clear();
             rights.clear();
+            missedAt.clear();
             uncounted = new UncountedDeletions();
             counted.clear();
             memory.releaseAll();

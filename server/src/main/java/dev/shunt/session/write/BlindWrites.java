@@ -109,11 +109,16 @@ public final class BlindWrites {
         RowEncoder encoder = open(insert.table());
         var affected = new Affected(transaction, "INSERT 0", insert.returning(), parameters);
         boolean refusesRepeats = insert.onConflict() instanceof OnConflict.DoUpdate;
+        // An upsert says that it means to replace whatever is there.
+        boolean mayHitAMissedRow = !refusesRepeats && !BoundStatement.Insert.areAllNew(insert.rows(), insert.table());
         var keys = new HashSet<ByteBuffer>();
         rows.map(encoder::identified).forEachOrdered(row -> {
             RowChange change = encoder.upsert(row);
             if (refusesRepeats && !keys.add(ByteBuffer.wrap(change.key()))) {
                 throw ReadingWrites.affectedTwice();
+            }
+            if (mayHitAMissedRow) {
+                transaction.guardAgainstMissedRow(change);
             }
             transaction.write(change);
             affected.add(row);

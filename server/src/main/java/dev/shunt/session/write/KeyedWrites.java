@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 
 /** Tells the writes that read only a few rows of their own table, whose keys they name. Those need not wait for an epoch. */
@@ -48,14 +49,15 @@ public final class KeyedWrites {
         }
     }
 
-    /** The keys that the WHERE of an UPDATE or a DELETE names, however many, as rows with only the key filled in. */
-    static List<Object[]> keysNamedBy(Relation rows, TableDefinition table, List<Object> parameters) {
+    /** How many keys the WHERE of an UPDATE or a DELETE names, if it plainly does. */
+    static OptionalInt keysNamedBy(Relation rows, TableDefinition table, List<Object> parameters) {
         try {
-            return keysIn(rows instanceof Relation.Project project ? project.input() : rows, table, parameters)
-                    .orElse(List.of());
+            return keysIn(rows instanceof Relation.Project project ? project.input() : rows, table, parameters).stream()
+                    .mapToInt(List::size)
+                    .findFirst();
         } catch (SqlException _) {
             // The statement has run without getting as far as that value.
-            return List.of();
+            return OptionalInt.empty();
         }
     }
 

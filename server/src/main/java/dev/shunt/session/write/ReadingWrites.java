@@ -59,7 +59,7 @@ public final class ReadingWrites {
         var affected = new Affected(transaction, "INSERT 0", insert.returning(), parameters);
         try (var edit = new TableEdit(transaction, snapshot, readAt, insert.table(), affected)) {
             switch (insert.onConflict()) {
-                case OnConflict.Overwrite _ -> forEach(insert.rows(), row -> edit.overwrite(edit.identified(row)));
+                case OnConflict.Overwrite _ -> forEach(insert.rows(), row -> edit.insertOver(edit.identified(row)));
                 case OnConflict.DoNothing _ ->
                     forEachWithExisting(insert.rows(), edit, (proposed, existing) -> {
                         if (existing.isEmpty() && !edit.hasTouched(proposed)) {
@@ -118,7 +118,7 @@ public final class ReadingWrites {
                 }
             });
             edit.finish();
-            edit.dependOnMissed(KeyedWrites.keysNamedBy(update.rows(), update.table(), parameters));
+            edit.noteMisses(KeyedWrites.keysNamedBy(update.rows(), update.table(), parameters));
         }
         return affected;
     }
@@ -136,7 +136,7 @@ public final class ReadingWrites {
         var affected = new Affected(transaction, "DELETE", delete.returning(), parameters);
         try (var edit = new TableEdit(transaction, snapshot, readAt, delete.table(), affected)) {
             forEach(delete.rows(), edit::delete);
-            edit.dependOnMissed(KeyedWrites.keysNamedBy(delete.rows(), delete.table(), parameters));
+            edit.noteMisses(KeyedWrites.keysNamedBy(delete.rows(), delete.table(), parameters));
         }
         return affected;
     }

@@ -15,6 +15,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
@@ -82,6 +83,14 @@ final class TableEdit implements AutoCloseable {
         count(row);
     }
 
+    /** For an INSERT that does not look whether its key has a row. */
+    void insertOver(Object[] row) {
+        RowChange change = encoder.upsert(row);
+        transaction.guardAgainstMissedRow(change);
+        transaction.writeIfUnchanged(change, readAt);
+        count(row);
+    }
+
     void insert(Object[] row) {
         touched.occupy(encoder.key(row));
         overwrite(row);
@@ -125,10 +134,10 @@ final class TableEdit implements AutoCloseable {
                         RowChange.delete(table.store().id(), key), readAt));
     }
 
-    /** A client that is told of no row may well insert one next, so a key that was named counts even if it was not written. */
-    void dependOnMissed(List<Object[]> named) {
-        if (written < named.size()) {
-            named.forEach(row -> transaction.dependOn(table.store().id(), encoder.key(row), readAt));
+    /** Only a statement that names its keys, and has written them all, is sure to have missed no row. */
+    void noteMisses(OptionalInt namedKeys) {
+        if (namedKeys.isEmpty() || written < namedKeys.getAsInt()) {
+            transaction.mayHaveMissedRows(table.store().id(), readAt);
         }
     }
 
