@@ -35,7 +35,7 @@ class LargeInputIT {
         COMPUTED_CONSTANTS(2),
         PADDED_CONSTANTS(2),
         PREPARED_LONG_NUMBERS(2),
-        PREPARED_WRITES(30),
+        PREPARED_WRITES(45),
         UNNAMED_WRITES(200),
         STRAY_QUOTES(30);
 
@@ -71,6 +71,20 @@ class LargeInputIT {
     @Test
     void soAreAllAtOnce() throws SQLException {
         assertSurvives(List.of(Input.values()));
+    }
+
+    @Test
+    void aPoolsOrdinaryBatchesAreNotRefused() throws SQLException {
+        int rows = 15_000;
+        for (int count = 0; count < 25; count++) {
+            open.add(cluster.connect(0));
+            PreparedStatement batch = prepared(open.getLast(), "INSERT INTO notes VALUES " + list(rows, "(?,?)"));
+            for (int row = 0; row < rows; row++) {
+                batch.setInt(2 * row + 1, row);
+                batch.setString(2 * row + 2, "a");
+            }
+            assertThat(List.of(batch.executeUpdate(), batch.executeUpdate())).containsOnly(rows);
+        }
     }
 
     private void assertSurvives(List<Input> inputs) throws SQLException {

@@ -34,7 +34,7 @@ final class ClientConnection implements Client {
     private final Backend backend;
     private final Replies replies;
     private final StatementMemory memory = new StatementMemory();
-    private final PreparedStatements statements = new PreparedStatements(memory.writes());
+    private final PreparedStatements statements = new PreparedStatements(memory);
     private long warningsSent;
 
     ClientConnection(Line line) {

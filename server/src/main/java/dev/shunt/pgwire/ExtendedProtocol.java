@@ -100,7 +100,9 @@ final class ExtendedProtocol {
                         parameterBytes,
                         () -> memory.writes().release(portals.remove(name))));
         if (isWrite && !name.isEmpty()) {
-            keepOrClose(portals.get(name), parameterBytes + entry.bytes());
+            keepOrClose(
+                    portals.get(name),
+                    parameterBytes + entry.bytes() + entry.statement().bindingBytes());
         }
         backend.begin('2').end();
     }

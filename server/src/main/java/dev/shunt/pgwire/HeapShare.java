@@ -30,10 +30,10 @@ final class HeapShare {
     final class Account {
         private long drawnBytes;
 
-        /** False, and nothing changes, if it would grow while all together have more than {@code mostOfAll}. */
-        boolean resize(long bytes, long mostOfAll) {
+        /** False, and nothing changes, if it would grow past the limit of all together. */
+        boolean resize(long bytes) {
             long more = bytes - drawnBytes;
-            if (more != 0 && drawnByAll.addAndGet(more) > mostOfAll && more > 0) {
+            if (more != 0 && drawnByAll.addAndGet(more) > limitBytes && more > 0) {
                 drawnByAll.addAndGet(-more);
                 return false;
             }

@@ -3,57 +3,52 @@ package dev.shunt.pgwire;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.IdentityHashMap;
-import java.util.Map;
 
-/** One connection's prepared writes and their portals. They have a share of their own, so that readers cannot crowd ingest out. */
+/** What one connection keeps of its writes, within one share of the heap. */
 final class KeptWrites {
-    private static final HeapShare SHARE = new HeapShare(Runtime.getRuntime().maxMemory() / 8);
-
-    private final HeapShare.Account account = SHARE.open();
-    private final Map<Object, Long> bytesByHolder = new IdentityHashMap<>();
+    private final HeapShare.Account account;
+    private final IdentityHashMap<Object, Long> bytesByHolder = new IdentityHashMap<>();
     private long keptBytes;
 
+    KeptWrites(HeapShare share) {
+        account = share.open();
+    }
+
     void keep(Object holder, long bytes) {
-        if (!keepWithin(SHARE.limitBytes(), holder, bytes)) {
+        if (!tryKeep(holder, bytes)) {
             throw refusal();
         }
     }
 
-    /** For what may be given up. It leaves half of the share to what may not. */
-    boolean keepIfSpare(Object holder, long bytes) {
-        return bytesByHolder.containsKey(holder) || keepWithin(SHARE.limitBytes() / 2, holder, bytes);
+    /** True also if it is kept already. */
+    boolean tryKeep(Object holder, long bytes) {
+        if (!bytesByHolder.containsKey(holder) && resize(keptBytes + bytes)) {
+            bytesByHolder.put(holder, bytes);
+        }
+        return bytesByHolder.containsKey(holder);
     }
 
     /** Does nothing for what is not kept. */
     void release(Object holder) {
         Long bytes = bytesByHolder.remove(holder);
         if (bytes != null) {
-            var _ = resize(keptBytes - bytes, SHARE.limitBytes());
+            var _ = resize(keptBytes - bytes);
         }
     }
 
     void releaseAll() {
         bytesByHolder.clear();
-        var _ = resize(0, SHARE.limitBytes());
+        var _ = resize(0);
     }
 
     static SqlException refusal() {
         return new SqlException(
                 SqlState.OUT_OF_MEMORY,
-                "out of memory to keep this write: the prepared writes on this node may hold %d MB between them. Close some, or prepare shorter ones"
-                        .formatted(SHARE.limitBytes() >> 20));
+                "out of memory to keep this write: the prepared writes on this node hold their share of its heap. Close some, or prepare shorter ones");
     }
 
-    private boolean keepWithin(long limitBytes, Object holder, long bytes) {
-        boolean fits = resize(keptBytes + bytes, limitBytes);
-        if (fits) {
-            bytesByHolder.put(holder, bytes);
-        }
-        return fits;
-    }
-
-    private boolean resize(long bytes, long limitBytes) {
-        boolean fits = account.resize(HeapShare.beyondFree(bytes), limitBytes);
+    private boolean resize(long bytes) {
+        boolean fits = account.resize(HeapShare.beyondFree(bytes));
         keptBytes = fits ? bytes : keptBytes;
         return fits;
     }

@@ -12,11 +12,13 @@ import java.util.Optional;
 final class PreparedStatements {
     private static final int MAX_STATEMENTS = 10_000;
     private static final long MAX_CHARACTERS = 16 << 20;
-    private static final long BYTES_PER_PARAMETER = 32;
+    private static final long BYTES_PER_PARAMETER = 16;
 
-    record Entry(Prepared statement, StatementParameters parameters, long bytes) {}
+    /** @param keepsBinding false for a write that is bound again for each use, as there was room only for its text */
+    record Entry(Prepared statement, StatementParameters parameters, long bytes, boolean keepsBinding) {}
 
     private final KeptWrites writes;
+    private final KeptWrites spare;
     private final Map<String, Entry> byName = new HashMap<>();
     private long characters;
     private long keptBytes;
@@ -24,8 +26,12 @@ final class PreparedStatements {
     /** Whether the unnamed statement was a write for which there was no room after its batch. */
     private boolean unnamedGivenUp;
 
-    PreparedStatements(KeptWrites writes) {
-        this.writes = writes;
+    /** The write in use, if its binding is not to be kept. Else null. */
+    private Prepared uncharged;
+
+    PreparedStatements(StatementMemory memory) {
+        writes = memory.writes();
+        spare = memory.spare();
     }
 
     void add(String name, Prepared statement, StatementParameters parameters) {
@@ -44,17 +50,17 @@ final class PreparedStatements {
         if (statement.isWrite() && !name.isEmpty()) {
             writes.keep(statement, bytes);
         }
-        byName.put(name, new Entry(statement, parameters, bytes));
+        boolean keepsBinding = !statement.isWrite() || spare.tryKeep(parameters, statement.bindingBytes());
+        byName.put(name, used(new Entry(statement, parameters, bytes, keepsBinding)));
         keptBytes += statement.isWrite() ? 0 : bytes;
         characters += statement.length();
     }
 
     /** Until here, an unnamed write was covered by its transaction's memory. Most clients never use it again. */
     void batchEnded() {
+        forgetUnchargedBinding();
         Entry unnamed = byName.get("");
-        if (unnamed != null
-                && unnamed.statement().isWrite()
-                && !writes.keepIfSpare(unnamed.statement(), unnamed.bytes())) {
+        if (unnamed != null && unnamed.statement().isWrite() && !spare.tryKeep(unnamed.statement(), unnamed.bytes())) {
             removeIfPresent("");
             unnamedGivenUp = true;
         }
@@ -70,7 +76,22 @@ final class PreparedStatements {
         if (entry == null) {
             throw name.isEmpty() && unnamedGivenUp ? KeptWrites.refusal() : missing(name);
         }
+        return used(entry);
+    }
+
+    private Entry used(Entry entry) {
+        if (!entry.statement().equals(uncharged)) {
+            forgetUnchargedBinding();
+            uncharged = entry.keepsBinding() ? null : entry.statement();
+        }
         return entry;
+    }
+
+    private void forgetUnchargedBinding() {
+        if (uncharged != null) {
+            uncharged.forgetBinding();
+            uncharged = null;
+        }
     }
 
     void removeIfPresent(String name) {
@@ -79,6 +100,8 @@ final class PreparedStatements {
         if (removed != null) {
             characters -= removed.statement().length();
             writes.release(removed.statement());
+            spare.release(removed.statement());
+            spare.release(removed.parameters());
             keptBytes -= removed.statement().isWrite() ? 0 : removed.bytes();
         }
     }

@@ -11,13 +11,25 @@ import dev.shunt.value.SqlState;
 final class StatementMemory implements AutoCloseable {
     private static final HeapShare SHARE = new HeapShare(Runtime.getRuntime().maxMemory() / 8);
 
+    /** Apart from the above, so that readers cannot crowd ingest out. */
+    private static final HeapShare OF_WRITES =
+            new HeapShare(Runtime.getRuntime().maxMemory() / 8);
+
+    private static final HeapShare SPARE = new HeapShare(Runtime.getRuntime().maxMemory() / 16);
+
     private final HeapShare.Account account = SHARE.open();
-    private final KeptWrites writes = new KeptWrites();
+    private final KeptWrites writes = new KeptWrites(OF_WRITES);
+    private final KeptWrites spare = new KeptWrites(SPARE);
     private long keptBytes;
     private long messageBytes;
 
     KeptWrites writes() {
         return writes;
+    }
+
+    /** For what writes can do without: their bound forms, and an unnamed one after its batch. */
+    KeptWrites spare() {
+        return spare;
     }
 
     /** Until the message has been handled. */
@@ -42,11 +54,12 @@ final class StatementMemory implements AutoCloseable {
     @Override
     public void close() {
         writes.releaseAll();
+        spare.releaseAll();
         messageEnded(0);
     }
 
     private boolean draw() {
-        return account.resize(HeapShare.beyondFree(keptBytes) + HeapShare.beyondFree(messageBytes), SHARE.limitBytes());
+        return account.resize(HeapShare.beyondFree(keptBytes) + HeapShare.beyondFree(messageBytes));
     }
 
     private static String refusal(String purpose) {

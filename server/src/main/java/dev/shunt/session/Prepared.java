@@ -32,6 +32,7 @@ public final class Prepared {
     /** For its syntax tree, its bound form and its plan. */
     private static final long BYTES_PER_TOKEN = 200;
 
+    private static final char LAST_OF_ONE_BYTE = 0xFF;
     private static final long BYTES_PER_CHARACTER = 8;
     private static final long BYTES_PER_STATEMENT = 512;
 
@@ -114,13 +115,24 @@ public final class Prepared {
 
     /** An estimate of what a connection holds by keeping it. */
     public long keptBytes() {
-        long textBytes = parsedBytes + (long) Character.BYTES * length();
         if (isWrite()) {
-            return textBytes + (bound == null ? 0 : new StatementSize(bound).bytes());
+            return parsedBytes
+                    + (text.script().chars().allMatch(character -> character <= LAST_OF_ONE_BYTE) ? 1L : 2L) * length();
         }
         int columns =
                 bound instanceof BoundStatement.Query query ? query.fields().size() : 0;
-        return textBytes + constantBytes + BYTES_PER_TOKEN * columns;
+        return parsedBytes + (long) Character.BYTES * length() + constantBytes + BYTES_PER_TOKEN * columns;
+    }
+
+    /** What a write holds beyond that, until {@link #forgetBinding}. */
+    public long bindingBytes() {
+        return bound == null ? 0 : new StatementSize(bound).bytes();
+    }
+
+    /** Between two runs of a write. The next binds it again. */
+    public void forgetBinding() {
+        bound = null;
+        boundAgainst = null;
     }
 
     /** Complete once the session has {@linkplain Session#check checked} the statement. */
