@@ -18,5 +18,6 @@ ordered subquery, which lost that order; a test caught it.
 
 **Test.** `RepeatedSubqueriesTest`.
 
-**Cost.** A repeated `LIMIT` without `ORDER BY` now reads its whole input, unless its first used column leads a key. Two different subqueries that look alike and read one
-table are treated as copies. A repeated window is sorted twice.
+**Cost.** A repeated `LIMIT` without `ORDER BY` now reads its whole input, unless its first used column leads a key. A repeated window is sorted twice, and
+a repeated ranking holds more columns: an independent test of the fix (model-run) had a `DISTINCT ON` over 300,000 rows, read twice, pass the memory of a node of 1 GB. It also found
+two different `LIMIT`s taken for copies, which they no longer are.

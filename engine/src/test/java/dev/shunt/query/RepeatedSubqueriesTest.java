@@ -2,6 +2,8 @@ package dev.shunt.query;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.rewrite.BreakTies;
 import dev.shunt.testing.RigGraph;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -89,5 +91,14 @@ class RepeatedSubqueriesTest {
             SELECT n, count(previous) FROM (SELECT count(*) OVER w AS n, lag(id) OVER w AS previous FROM shipments WINDOW w AS (ORDER BY day)) s
             GROUP BY ROLLUP (n) ORDER BY n
             """)).extracting(List::getFirst).containsExactly("200", "400", "600", null);
+    }
+
+    @Test
+    void twoLimitsOfDifferentRowsAreNoCopies() {
+        Relation query = graph.bind(
+                "(SELECT id FROM shipments WHERE day > 0 LIMIT 500) UNION ALL (SELECT id FROM shipments WHERE day = 0 LIMIT 500)",
+                List.of());
+
+        assertThat(BreakTies.apply(query)).isEqualTo(query);
     }
 }

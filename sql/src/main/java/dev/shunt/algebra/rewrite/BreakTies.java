@@ -27,10 +27,10 @@ import java.util.Set;
  * ends the order of every copy with the columns that any copy is asked for. Rows that still tie cannot be told apart.
  *
  * <p>Operators are taken for copies if they look alike, read a common table and lie on two sides of a join or a set operation.
- * Where they are none, only time is lost.
+ * Where they are none, their sorts only take more time and memory.
  */
 public final class BreakTies {
-    /** An operator that leaves a choice, with nameless scans for its inputs. */
+    /** An operator that leaves a choice, without those of its inputs in which copies can differ. */
     private record Shape(Relation operator) {}
 
     private record Reader(Shape shape, String table) {}
@@ -99,6 +99,10 @@ public final class BreakTies {
         };
         if (!chooses) {
             return Optional.empty();
+        }
+        // No condition can sink below a LIMIT, so its copies are equal all the way down.
+        if (relation instanceof Relation.Sort sort && (sort.limit().isPresent() || sort.offset() > 0)) {
+            return Optional.of(new Shape(sort));
         }
         List<Relation> scans = relation.inputs().stream()
                 .<Relation>map(input -> new Relation.Scan("", input.types()))
