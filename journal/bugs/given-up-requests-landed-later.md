@@ -10,3 +10,6 @@ undid a later `REVOKE` when the network came back. A node that woke after 30 s r
 **Fix.** Every commit, and every command that can change something, goes [under a lease](../leases-on-requests.md) that lasts only while its client waits. That file has the costs, and the window that must stay.
 
 **Tests.** `GivenUpRequestsTest` for the gateway, `LateRequestsTest` for the coordinator, and `GoneClientsTest` for the socket.
+
+**What the first fix missed.** An independent test of it (model-run) queued 160 updates of one row on a node that was then paused. One whose client had closed was committed with the others,
+as its client was looked at before the wait. It is now looked at after the row has been read. `KeyedWritesTest` has the case.

@@ -235,9 +235,10 @@ final class DataStatements {
         return KeyedWrites.rowsReadBy(execution.statement(), catalog, execution.parameters())
                 .filter(rows -> rows.keys().size() == 1)
                 .flatMap(row -> {
-                    // The commit may be another connection's, which watches only its own client.
-                    Requester.current().requireWaiting();
                     return rowQueues.commit(row, transaction, snapshot -> {
+                        // The commit may be another connection's, which watches only its own client. Asking after the
+                        // row's read makes that commit conflict with whatever follows a later hang-up.
+                        Requester.current().requireWaiting();
                         Affected affected = modify(execution, snapshot);
                         affected.reserveToSend();
                         return affected;

@@ -12,7 +12,7 @@ import java.net.Socket;
 import java.nio.ByteBuffer;
 
 /** Speaks the protocol byte by byte, for what no driver would send. */
-final class RawClient implements AutoCloseable {
+public final class RawClient implements AutoCloseable {
     private final Socket socket;
     private final DataInputStream input;
     private final DataOutputStream output;
@@ -24,7 +24,7 @@ final class RawClient implements AutoCloseable {
         output = new DataOutputStream(socket.getOutputStream());
     }
 
-    static RawClient connected(int port) throws IOException {
+    public static RawClient connected(int port) throws IOException {
         var client = new RawClient(port);
         client.greet(3 << 16, "user", "shunt", "").replies();
         return client;
@@ -57,7 +57,7 @@ final class RawClient implements AutoCloseable {
                 .array();
     }
 
-    RawClient send(char type, Object... parts) throws IOException {
+    public RawClient send(char type, Object... parts) throws IOException {
         output.writeByte(type);
         return greet(parts);
     }

@@ -49,7 +49,7 @@ public final class ServerRig implements AutoCloseable {
         return database;
     }
 
-    int port() {
+    public int port() {
         return server.port();
     }
 

@@ -6,6 +6,7 @@ import static dev.shunt.testing.Postgres.execute;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.database.Write;
+import dev.shunt.pgwire.RawClient;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -21,6 +22,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.RepeatedTest;
 import org.junit.jupiter.api.Test;
 
 /** Writes that read rows by key wait for no epoch, and those of one row share a commit. */
@@ -45,6 +47,22 @@ class KeyedWritesTest {
         clients.close();
         connection.close();
         rig.close();
+    }
+
+    /** The node also looks for hang-ups now and then, which may hide the mistake in one run. */
+    @RepeatedTest(4)
+    void oneWhoseClientLeftWhileItQueuedIsNotCommittedWithTheOthers() throws Exception {
+        CompletableFuture<String> leader = queue(List.of(INCREMENT)).getFirst();
+        try (RawClient leaver = RawClient.connected(rig.port())) {
+            leaver.send('Q', "UPDATE item SET qty = 100 WHERE id = 1");
+            awaitUpdates(2);
+        }
+        // What the node has seen of a client holds for a moment.
+        Thread.sleep(450);
+        release.complete(null);
+
+        assertThat(leader.join()).isEqualTo("1");
+        assertThat(rows(connection, INCREMENT)).isEqualTo("2");
     }
 
     @Test
@@ -173,10 +191,14 @@ class KeyedWritesTest {
                     clients));
             reading.join();
         }
+        awaitUpdates(statements.size());
+        return answers;
+    }
+
+    private void awaitUpdates(int count) throws SQLException {
         while (Integer.parseInt(rows(connection, "SELECT count(*) FROM pg_stat_activity WHERE query LIKE 'UPDATE%'"))
-                < statements.size()) {
+                < count) {
             LockSupport.parkNanos(1_000_000);
         }
-        return answers;
     }
 }
