@@ -35,6 +35,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [State becomes visible more often than it becomes durable](write-amplification.md)
 
 ## The cluster
+- [The coordinator's time is the median of the nodes' clocks](the-agreed-time.md)
 - [One log orders all writes and all decisions](one-log-for-all-writes.md)
 - [Shard replicas have no Raft groups of their own](one-log-and-no-shard-groups.md)
 - [Ratis over our own transport](ratis-over-the-transport.md)
@@ -120,6 +121,9 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [MIN and MAX in two stages](two-stage-extremes.md)
 
 ## Writes and sources
+- [A request acts only under a lease](leases-on-requests.md)
+- [Sources and sinks are a part of the migration](declarations-in-migrations.md)
+- [The facts of the origin's catalog](facts-of-the-origins-catalog.md)
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
 - [Changes that a source's stream does not tell of](gaps-in-sources.md)
 - [A source must not mislead: failovers of its origin, resets and freshness](sources-that-mislead.md)
@@ -175,6 +179,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Which rows may fail a view](which-rows-may-fail.md)
 
 ## Bugs
+[bugs/README.md](bugs/README.md) has those of `b213ac10` and since, open and fixed. These are the earlier ones.
 How each showed, its cause, its fix, its test and what the fix cost. The letters and numbers are those of the findings at `40f579d`.
 
 - [A batch of long records was read before anything counted it (sibling of D10)](bugs/long-records-in-a-batch.md)
