@@ -1132,3 +1132,16 @@ In 70,884 transactions, 88,929 reads and 644 changes, no answer was wrong and no
 Someone who wrote neither has read two changed tests. `replaced` (bx) only has a longer load, with the same bounds and guards against a miss.
 `AdmissionIT`'s held version (e0ab1f12) is stricter: it must be rolled back by 30,000 rows, not 135,000, and still only after 10,000.
 P95 to P104 are new, and have no scenario.
+
+## 2027-01-09: a third of the list at 172e0ad5
+Seed 178579, three at a time on eight cores, beside CI and other tests, at a load of up to 188. **Only 16 of 44 scenarios ran: ten held, five did not, and one could not start.** We then stopped it for want of time.
+In 54,459 transactions, 84,684 reads and 243 changes, no answer was wrong and no write was lost. At that load the verdicts on time say little. None was run again.
+
+| | Scenario | What happened | Cause |
+|---|---|---|---|
+| (cd) | `pauses`, **P50** | A paused node exited with 129, which is SIGHUP | Probably our own: the shell that had started the check ended in that second |
+| (ce) | `storm`, **P3** | A lag of 11.1 s after two kills | Not traced. It looks like K33 |
+| (cf) | `heavy`, **P3** | Views were stale for 34 s with no rebuild, after a crash of all | Not traced. It looks like K30 |
+| (cg) | `slow`, **P3, P49** | Whole scans lacked a write for up to 11.9 s, once with no fault | Not traced |
+| (ch) | `subscribers`, **P26, P85, P86** | A view was still set aside after 75 s, and the scenario ended with two subscribers behind | Its rebuild made progress, and took 70 s. The subscribers were not traced |
+| (ci) | `zones` | Six new nodes on three cores were not healthy within a minute | Their first leader went unanswered for 2.7 s. Not traced further |
