@@ -69,14 +69,14 @@ public record DeclarationMerge(Journal journal, Declarations live, MergeDeclarat
                         + "\nNothing was changed. Bring the live declaration into your shunt.toml, or have yours win with --overwrite.");
     }
 
-    /** Whether it removes a declaration, or a table or topic that a source follows. */
+    /** Whether it removes a declaration, or parts a table from the table or topic that feeds it. */
     private boolean leavesSomethingOut(DeclarationEdit edit) {
         return edit.fingerprint().isEmpty()
                 || edit.source()
                         .filter(spec -> !spec.tables()
-                                .values()
+                                .entrySet()
                                 .containsAll(
-                                        live.sources().get(edit.name()).tables().values()))
+                                        live.sources().get(edit.name()).tables().entrySet()))
                         .isPresent();
     }
 

@@ -28,6 +28,14 @@ class DeclarationMergeTest {
         assertThat(refusalOf(source("other", TABLES), true)).contains("would replace source s");
     }
 
+    @Test
+    void turningATopicToAnotherTableIsRefused() {
+        assertThat(refusalOf(source("one", Map.of("a", "a", "c", "b")), false)).contains("would replace source s");
+        assertThat(refusalOf(source("one", Map.of("a", "b", "b", "a")), false)).contains("would replace source s");
+        assertThat(refusalOf(source("one", Map.of("a", "a", "b", "b", "c", "c")), false))
+                .isEmpty();
+    }
+
     private static String refusalOf(Declarations wanted, boolean baseIsUnknown) {
         var request = new MergeDeclarations(wanted, Optional.empty(), baseIsUnknown, List.of(), false, "ann");
         return new DeclarationMerge(new Ledger(null).state().journal(), source("one", TABLES), request)
