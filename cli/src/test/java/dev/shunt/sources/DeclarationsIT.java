@@ -3,6 +3,8 @@ package dev.shunt.sources;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.Declarations;
+import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.SinkStatus;
 import dev.shunt.admin.SourceStatus;
@@ -173,6 +175,27 @@ class DeclarationsIT {
 
         assertThat(sources()).containsExactly("b");
         assertThat(base.update(now -> now).feeds()).contains("earlier");
+    }
+
+    @Test
+    void aSavedPlanOnAnEarlierReleasesBaseCanBeUndone() throws IOException {
+        Path own = folder(GRAPH, "");
+        succeed(own, "--track");
+        BaseFile base = BaseFile.of(own, Optional.empty(), rig.admin.graphId().orElseThrow());
+        Path plan = root.resolve("undone.plan");
+        with(own, source("a", "a"));
+        assertThat(rig.cluster
+                        .shunt("plan", own.toString(), "--out", plan.toString())
+                        .exit())
+                .isZero();
+        Optional<String> noFeeds = Optional.of(Expectation.fingerprintOf(List.of(Declarations.NONE.sources())));
+        base.update(now -> new BaseFile.Contents(now.files(), List.of(), noFeeds, Optional.empty()));
+        succeed(plan);
+        assertThat(sources()).containsExactly("a");
+
+        succeed(with(own, ""), "--overwrite");
+
+        assertThat(sources()).isEmpty();
     }
 
     private static String source(String table, String topic) {

@@ -115,6 +115,9 @@ final class Applier {
                         file -> file.exists() && saved.request().edits().isPresent())
                 .map(file -> new Tracker(file, client));
         tracker.ifPresent(base -> base.file().checkWritable());
+        if (!saved.request().declarationEdits().isEmpty()) {
+            tracker.ifPresent(Tracker::outdateFeeds);
+        }
         return run(
                 withoutFolder(saved.request(), false, Optional.empty(), tracker),
                 Optional.of(saved.plan().expectation().orElseThrow()),

@@ -30,12 +30,22 @@ public record BaseFile(Path path) {
      * @param pending migrations that the folder started, and whose end it has not seen, oldest first
      * @param feeds in a base that {@code b213ac10} or an earlier release wrote, one fingerprint of all of shunt.toml's declarations
      * @param declarations those of shunt.toml, as far as they have been applied
+     * @param feedsAreOutdated whether a saved plan may have changed declarations since {@code feeds} was written
      */
     public record Contents(
             List<SourceFile> files,
             List<Pending> pending,
             Optional<String> feeds,
-            Optional<List<Declared>> declarations) {
+            Optional<List<Declared>> declarations,
+            Optional<Boolean> feedsAreOutdated) {
+        public Contents(
+                List<SourceFile> files,
+                List<Pending> pending,
+                Optional<String> feeds,
+                Optional<List<Declared>> declarations) {
+            this(files, pending, feeds, declarations, Optional.empty());
+        }
+
         public static Contents of(List<SourceFile> files) {
             return new Contents(files, List.of(), Optional.empty(), Optional.empty());
         }
@@ -46,7 +56,11 @@ public record BaseFile(Path path) {
         }
 
         Contents with(List<SourceFile> nowFiles, List<Pending> nowPending) {
-            return new Contents(nowFiles, nowPending, feeds, declarations);
+            return new Contents(nowFiles, nowPending, feeds, declarations, feedsAreOutdated);
+        }
+
+        Contents withOutdatedFeeds() {
+            return new Contents(files, pending, feeds, declarations, Optional.of(true));
         }
 
         Contents declaring(List<Declared> edits) {
@@ -58,6 +72,7 @@ public record BaseFile(Path path) {
         /** Lists these, if it has only {@code feeds}, and that is their fingerprint. That stays, as the earlier command line reads it. */
         Contents recognizing(Declarations all) {
             return feeds.filter(known -> declarations.isEmpty()
+                            && !feedsAreOutdated.orElse(false)
                             && known.equals(Expectation.fingerprintOf(
                                     all.sinks().isEmpty()
                                             ? List.of(all.sources())

@@ -50,6 +50,11 @@ public record Tracker(BaseFile file, AdminClient client) {
         return file.update(base -> base).knownDeclarations().isPresent();
     }
 
+    /** Call before a saved plan edits declarations. A base with one fingerprint for all cannot take the edits, so it stops trusting that. */
+    public void outdateFeeds() {
+        file.update(base -> base.knownDeclarations().isPresent() ? base : base.withOutdatedFeeds());
+    }
+
     /** Planning can take seconds, and the migration begins whether or not its command is still there. */
     public void sending(String token, List<DefinitionEdit> edits, List<Declared> declarations) {
         if (file.exists() && !(edits.isEmpty() && declarations.isEmpty())) {
