@@ -65,24 +65,38 @@ public final class DbtProject {
         return folder;
     }
 
-    /** The whole desired graph, given the live one. */
+    /** The graph as the project last applied it. It is read only if a new source shares its bare name with a live table. */
+    @FunctionalInterface
+    public interface Base {
+        List<SourceFile> files() throws IOException;
+    }
+
+    /** The whole desired graph, given the live one, all of which counts as the project's. */
     public List<SourceFile> graph(List<SourceFile> live, Consumer<String> warnings) throws IOException {
-        return graph(live, warnings, false);
+        return graph(live, () -> live, warnings);
+    }
+
+    /** The same for a project that shares the cluster with others. */
+    public List<SourceFile> graph(List<SourceFile> live, Base base, Consumer<String> warnings) throws IOException {
+        return graph(live, base, warnings, false);
     }
 
     /** The same for a project that stands for an earlier commit, whose seeds may have been edited since. */
     public List<SourceFile> earlierGraph(List<SourceFile> live, Consumer<String> warnings) throws IOException {
-        return graph(live, warnings, true);
+        return graph(live, List::of, warnings, true);
     }
 
-    private List<SourceFile> graph(List<SourceFile> live, Consumer<String> warnings, boolean earlier)
+    private List<SourceFile> graph(List<SourceFile> live, Base base, Consumer<String> warnings, boolean earlier)
             throws IOException {
         var names = new RelationNames(nodes.values(), WrittenDefinition.allIn(live));
         nodes.replaceAll((_, node) -> names.named(node));
         var tables = new SourceTables(live, ofType("source"));
-        names.requireNoneLeavesItsTable(ofType("source").stream()
-                .filter(source -> tables.has(source.name()))
-                .toList());
+        names.requireNoneLeavesItsTable(
+                ofType("source").stream()
+                        .filter(source -> tables.has(source.name()))
+                        .toList(),
+                ofType("model"),
+                base);
         requireInputs(tables);
         requireDistinctNames(tables);
         var files = new ArrayList<>(tables.files());

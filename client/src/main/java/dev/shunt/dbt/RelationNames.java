@@ -1,12 +1,15 @@
 package dev.shunt.dbt;
 
 import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.sql.text.GraphText;
+import java.io.IOException;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Decides which of a project's relations keep their schema: those that ask to, are live under it, or need it to differ from
@@ -58,24 +61,50 @@ final class RelationNames {
         return true;
     }
 
-    /** Refuses a new table beside one that differs only in its schema, that views read, and that no source names any more. All have their final names. */
-    void requireNoneLeavesItsTable(List<ManifestNode> sources) {
+    /**
+     * Refuses a new table beside one that differs only in its schema, that may have been the project's, and that no source names any more.
+     *
+     * @param sources and {@code models} have their final names
+     */
+    void requireNoneLeavesItsTable(List<ManifestNode> sources, List<ManifestNode> models, DbtProject.Base base)
+            throws IOException {
         Set<String> named = sources.stream().map(ManifestNode::name).collect(Collectors.toSet());
-        List<String> left = live.values().stream()
-                .flatMap(view -> view.inputs().stream())
+        List<String> unnamed = live.keySet().stream()
                 .filter(table -> isLiveTable(table) && !named.contains(table))
-                .distinct()
+                .sorted()
                 .toList();
         for (ManifestNode source : sources) {
-            for (String table : left) {
-                if (!live.containsKey(source.name()) && withoutSchema(table).equals(withoutSchema(source.name()))) {
+            for (String table : unnamed) {
+                if (!live.containsKey(source.name())
+                        && withoutSchema(table).equals(withoutSchema(source.name()))
+                        && mayHaveBeenASource(table, models, new GraphText(base.files()).names())) {
                     throw new IllegalArgumentException(
-                            ("Views read the live table %s, and %s would now be a new, empty table %s. Give the source its earlier schema"
-                                            + " and keep_schema again, or first apply a CREATE TABLE %3$s, with /* renamed from %1$s */ to keep the rows.")
+                            ("The live table %s may hold the rows of %s, which would now be a new, empty table %s. Give the source its earlier schema"
+                                            + " and keep_schema again, or first apply a CREATE TABLE %3$s: with /* renamed from %1$s */ to keep the rows,"
+                                            + " or without if the two are unrelated.")
                                     .formatted(table, source.label(), source.name()));
                 }
             }
         }
+    }
+
+    /**
+     * Nothing records which tables were sources, and a base has all that were live, other teams' too. So a table counts if one of the
+     * project's views reads it. Otherwise it must be in the base, and either defined by a source, or unread and without a schema.
+     */
+    private boolean mayHaveBeenASource(String table, List<ManifestNode> models, Set<String> inBase) {
+        Set<String> readers = live.values().stream()
+                .filter(view ->
+                        !view.isGrant() && !view.isIndex() && view.inputs().contains(table))
+                .map(WrittenDefinition::name)
+                .collect(Collectors.toSet());
+        if (Stream.concat(inBase.stream(), models.stream().map(ManifestNode::name))
+                .anyMatch(readers::contains)) {
+            return true;
+        }
+        return inBase.contains(table)
+                && (SourceTables.isDefinedByASource(live.get(table))
+                        || (readers.isEmpty() && table.equals(withoutSchema(table))));
     }
 
     private boolean isLiveTable(String name) {

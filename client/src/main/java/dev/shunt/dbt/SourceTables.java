@@ -8,11 +8,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. Their indexes and grants, the grants on schemas and the live time zone stay too. */
 final class SourceTables {
+    private static final Pattern HEAD_OF_A_DEFINITION = Pattern.compile("CREATE TABLE \".+\" \\(\n  \\S");
+
     private final Map<String, String> statements = new TreeMap<>();
     private final Map<String, String> grants = new TreeMap<>();
 
@@ -49,6 +52,11 @@ final class SourceTables {
                 || (!has(source.name())
                         && !columns.isEmpty()
                         && columns.valueStream().allMatch(column -> column.hasNonNull("data_type")));
+    }
+
+    /** Whether the table is written as {@link #define} writes one. */
+    static boolean isDefinedByASource(WrittenDefinition table) {
+        return HEAD_OF_A_DEFINITION.matcher(table.sql()).lookingAt();
     }
 
     private static String define(ManifestNode source) {

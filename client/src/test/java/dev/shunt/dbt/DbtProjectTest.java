@@ -306,6 +306,36 @@ class DbtProjectTest {
     }
 
     @Test
+    void aSourceThatNoViewReadsDoesNotLeaveItsTable() throws IOException {
+        source("orders").withObject("/config/meta").put("keep_schema", true);
+        assertThatThrownBy(() -> graph("CREATE TABLE raw_orders (id INT PRIMARY KEY)"))
+                .hasMessageContaining("a new, empty table raw.raw_orders");
+
+        String defined = new GraphText(DbtProject.inFolder(project).graph(List.of(), warnings::add))
+                .sqlOf("raw.raw_orders")
+                .orElseThrow();
+        source("orders").put("schema", "landed").put("relation_name", "shunt.landed.raw_orders");
+        assertThatThrownBy(() -> graph(defined)).hasMessageContaining("a new, empty table landed.raw_orders");
+    }
+
+    @Test
+    void aNewSourceMayShareItsBareNameWithAnotherTeamsTable() throws IOException {
+        source("orders").withObject("/config/meta").put("keep_schema", true);
+        Path compiled = Files.writeString(project.resolve("target/manifest.json"), manifest.toString());
+        for (String name : List.of("hr.raw_orders", "raw_orders")) {
+            var table = new SourceFile("table.sql", "CREATE TABLE " + name + " (id INT PRIMARY KEY)");
+            List<SourceFile> live = List.of(table, new SourceFile("view.sql", "CREATE VIEW staff AS TABLE " + name));
+
+            assertThat(DbtProject.ofManifest(compiled).graph(live, () -> List.of(table), warnings::add))
+                    .extracting(SourceFile::path)
+                    .contains("sources/raw.raw_orders.sql", "sources/" + name + ".sql");
+            assertThatThrownBy(() -> DbtProject.ofManifest(compiled).graph(live, () -> live, warnings::add))
+                    .as("the view was one of the project's models")
+                    .hasMessageContaining("a new, empty table raw.raw_orders");
+        }
+    }
+
+    @Test
     void aNewSourceDoesNotTakeTheNameOfALiveModel() throws IOException {
         model("customers").put("alias", "raw_orders");
 

@@ -64,7 +64,7 @@ public final class ApplyCommand implements Callable<Integer> {
                 }
                 return applier.apply(saved.get(), client, cluster);
             }
-            GraphInput desired = GraphInput.read(graph, client::liveSources);
+            GraphInput desired = merge.read(graph, client);
             try {
                 return applier.apply(desired, merge, track, client, cluster);
             } catch (SqlException invalid) {

@@ -62,6 +62,26 @@ final class MergeFlags {
         return selects() || base.isPresent();
     }
 
+    GraphInput read(Path graph, AdminClient client) throws IOException {
+        return GraphInput.read(graph, client::liveSources, folder -> baseOf(folder, client));
+    }
+
+    private Optional<List<SourceFile>> baseOf(Path folder, AdminClient client) throws IOException {
+        if (base.isPresent()) {
+            return Optional.of(
+                    GraphInput.readEarlier(base.get(), client::liveSources).sources());
+        }
+        ShuntToml settings = ShuntToml.beside(folder);
+        return Tracker.find(new GraphInput(folder, List.of()), client)
+                .flatMap(found -> settled(found, settings))
+                .map(BaseFile.Contents::files);
+    }
+
+    private static Optional<BaseFile.Contents> settled(Tracker tracker, ShuntToml settings) {
+        return Optional.of(tracker.settle(settings.declarations().orElse(Declarations.NONE)))
+                .filter(kept -> !kept.files().isEmpty());
+    }
+
     /** @throws dev.shunt.value.SqlException if the folder has a syntax error */
     Scope scopeOf(GraphInput input, ShuntToml settings, AdminClient client) throws IOException {
         Optional<Declarations> wanted = settings.declarations().filter(_ -> !selects());
@@ -75,9 +95,7 @@ final class MergeFlags {
             return new Scope(since(old.sources(), input, List.of()), Optional.empty(), declarations);
         }
         Optional<Tracker> tracker = Tracker.find(input, client);
-        Optional<BaseFile.Contents> own = tracker.map(
-                        found -> found.settle(settings.declarations().orElse(Declarations.NONE)))
-                .filter(kept -> !kept.files().isEmpty());
+        Optional<BaseFile.Contents> own = tracker.flatMap(found -> settled(found, settings));
         if (own.isPresent()) {
             List<Long> pending = own.get().pending().stream()
                     .map(BaseFile.Pending::migration)

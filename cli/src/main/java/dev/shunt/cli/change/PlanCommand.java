@@ -103,7 +103,7 @@ public final class PlanCommand implements Callable<Integer> {
 
     private int planOnCluster() throws IOException {
         try (AdminClient client = cluster.connect()) {
-            GraphInput desired = GraphInput.read(graph, client::liveSources);
+            GraphInput desired = merge.read(graph, client);
             ShuntToml settings = ShuntToml.beside(desired.folder());
             MergeFlags.Scope scope;
             try {
@@ -141,7 +141,7 @@ public final class PlanCommand implements Callable<Integer> {
 
     private int planFrom(Path oldGraph) throws IOException {
         GraphInput old = GraphInput.readEarlier(oldGraph, List::of);
-        GraphInput desired = GraphInput.read(graph, old::sources);
+        GraphInput desired = GraphInput.read(graph, old::sources, GraphInput.Bases.NONE);
         EditedPart part = EditedPart.of(old.sources(), desired.sources());
         CompletableFuture<Optional<Problem>> elsewhere = CompletableFuture.supplyAsync(
                 () -> part.leftOut() == 0 ? Optional.empty() : OfflinePlanner.mistakeIn(desired.sources()));

@@ -24,23 +24,32 @@ public record GraphInput(
         this(folder, sources, Optional.empty(), Map.of());
     }
 
-    /** {@code live} is asked only for a dbt project, whose sources may name tables that it does not define. */
-    public static GraphInput read(Path graph, Supplier<List<SourceFile>> live) throws IOException {
-        return read(graph, live, false);
+    /** Finds the definitions that a folder was edited from. */
+    @FunctionalInterface
+    public interface Bases {
+        Bases NONE = _ -> Optional.empty();
+
+        Optional<List<SourceFile>> of(Path folder) throws IOException;
+    }
+
+    /** {@code live} and {@code bases} are asked only for a dbt project, whose sources may name tables that it does not define. */
+    public static GraphInput read(Path graph, Supplier<List<SourceFile>> live, Bases bases) throws IOException {
+        return read(graph, live, bases, false);
     }
 
     /** The same for the definitions that an edit started from. */
     public static GraphInput readEarlier(Path graph, Supplier<List<SourceFile>> live) throws IOException {
-        return read(graph, live, true);
+        return read(graph, live, Bases.NONE, true);
     }
 
-    private static GraphInput read(Path graph, Supplier<List<SourceFile>> live, boolean earlier) throws IOException {
+    private static GraphInput read(Path graph, Supplier<List<SourceFile>> live, Bases bases, boolean earlier)
+            throws IOException {
         if (!Files.exists(graph)) {
             throw new IOException("There is no file or folder " + graph + ".");
         }
         if (Files.isDirectory(graph)) {
             return Files.exists(graph.resolve(DbtProject.PROJECT_FILE))
-                    ? of(DbtProject.inFolder(graph), live, earlier)
+                    ? of(DbtProject.inFolder(graph), live.get(), bases, earlier)
                     : new GraphInput(graph, GraphFolder.read(graph));
         }
         String name = graph.getFileName().toString();
@@ -52,16 +61,17 @@ public record GraphInput(
                     Map.of());
         }
         if (name.endsWith(".json")) {
-            return of(DbtProject.ofManifest(graph), live, earlier);
+            return of(DbtProject.ofManifest(graph), live.get(), bases, earlier);
         }
         throw new IOException(graph + " is not a folder, a .sql file, a dbt manifest or a saved plan.");
     }
 
-    private static GraphInput of(DbtProject project, Supplier<List<SourceFile>> live, boolean earlier)
+    private static GraphInput of(DbtProject project, List<SourceFile> live, Bases bases, boolean earlier)
             throws IOException {
         Consumer<String> warnings = warning -> System.err.println("Warning: " + warning);
-        List<SourceFile> sources =
-                earlier ? project.earlierGraph(live.get(), warnings) : project.graph(live.get(), warnings);
+        List<SourceFile> sources = earlier
+                ? project.earlierGraph(live, warnings)
+                : project.graph(live, () -> bases.of(project.folder()).orElse(live), warnings);
         return new GraphInput(project.folder(), sources, Optional.empty(), project.tags());
     }
 }
