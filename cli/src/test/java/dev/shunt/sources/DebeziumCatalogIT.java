@@ -25,6 +25,7 @@ class DebeziumCatalogIT {
             CREATE TABLE hosts (id INT PRIMARY KEY, addresses TEXT[]);
             CREATE TABLE moved (id INT PRIMARY KEY, readings FLOAT8[]);
             CREATE TABLE rates (id INT PRIMARY KEY, history NUMERIC[]);
+            CREATE TABLE flags (id INT PRIMARY KEY, flag BOOLEAN);
             CREATE TABLE renamed (id INT PRIMARY KEY, n INT);
             CREATE TABLE excluded (id INT PRIMARY KEY /* excluded */);
             CREATE TABLE unlisted (id INT PRIMARY KEY /* unlisted */);
@@ -41,6 +42,7 @@ class DebeziumCatalogIT {
             CREATE TABLE moved (id INT PRIMARY KEY, readings FLOAT8[]);
             INSERT INTO moved SELECT 1, array_agg(random()) FROM generate_series(1, 1000); INSERT INTO moved VALUES (2, NULL);
             CREATE TABLE rates (id INT PRIMARY KEY, history NUMERIC[]); INSERT INTO rates VALUES (1, '{1.5,NaN}');
+            CREATE TABLE flags (id INT PRIMARY KEY, flag BIT(1)); INSERT INTO flags VALUES (1, '1');
             CREATE TABLE renamed (id INT PRIMARY KEY, n INT); INSERT INTO renamed VALUES (1, 0);
             CREATE TABLE excluded (id INT PRIMARY KEY, w INT); INSERT INTO excluded VALUES (1, 1);
             CREATE TABLE unlisted (id INT PRIMARY KEY); INSERT INTO unlisted VALUES (1);
@@ -100,6 +102,14 @@ class DebeziumCatalogIT {
         rig.await("hosts", State.STOPPED, "whether it is NULL or unchanged");
         rig.await("moved", State.STOPPED, "whether it is NULL or unchanged");
         rig.await("rates", State.STOPPED, "holds NaN");
+    }
+
+    @Test
+    void aBitCanBeSetToNull() {
+        follow("flags");
+        rig.awaitRows("SELECT count(*), count(flag) FROM flags", "1 1");
+        origin.execute("UPDATE flags SET flag = NULL");
+        rig.awaitRows("SELECT count(*), count(flag) FROM flags", "1 0");
     }
 
     @Test

@@ -32,17 +32,20 @@ public final class SourceDeclarations {
                         assertThat(admin.follow(begun, _ -> {}).phase()).isEqualTo(Phase.DONE));
     }
 
-    static ApplyRequest request(AdminClient admin, Map<String, SourceSpec> sources) {
-        List<DeclarationEdit> edits = admin
+    static List<DeclarationEdit> edits(AdminClient admin, Map<String, SourceSpec> sources) {
+        return admin
                 .mergeDeclarations(new MergeDeclarations(
                         new Declarations(sources, Map.of()), Optional.empty(), false, List.of(), true, "rig"))
                 .edits()
                 .stream()
                 .filter(edit -> edit.kind() == DeclarationEdit.Kind.SOURCE)
                 .toList();
+    }
+
+    static ApplyRequest request(AdminClient admin, Map<String, SourceSpec> sources) {
         PlanRequest plan = new PlanRequest(List.of(), new PlanOptions(false, false, false, Optional.empty()))
                 .with(Edits.tracked(List.of()))
-                .declaring(edits);
+                .declaring(edits(admin, sources));
         return ApplyRequest.of(plan, UUID.randomUUID().toString(), System.getProperty("user.name"));
     }
 }

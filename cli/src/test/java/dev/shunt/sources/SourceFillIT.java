@@ -4,8 +4,10 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.admin.SourceApi.CheckDeclarations;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import dev.shunt.testing.Repeater;
@@ -184,6 +186,40 @@ class SourceFillIT {
         rig.cluster.apply(GRAPH.formatted(", fee NUMERIC(12, 4)"));
 
         rig.awaitRows("SELECT fee FROM orders ORDER BY id", "1.2345", "2.0000");
+    }
+
+    @Test
+    void aNewColumnIsRefusedUntilItsMappingIsLive() {
+        origin.execute("DELETE FROM orders WHERE id > 1; ALTER TABLE orders ADD cost INT DEFAULT 7");
+        follow("orders");
+        Map<String, SourceSpec> mapped = mapping("price", "cost");
+
+        assertThatThrownBy(() -> check(mapped, "n INT, price INT")).hasMessageContaining("shunt.toml first");
+        check(mapping("amount", "n"), "amount /* renamed from n */ INT");
+
+        check(mapped, "n INT");
+        rig.declare(mapped);
+        rig.cluster.apply(GRAPH.formatted(", price INT"));
+        rig.awaitRows("SELECT price FROM orders", "7");
+    }
+
+    private Map<String, SourceSpec> mapping(String here, String there) {
+        SourceSpec plain = origin.source(Optional.empty(), "orders");
+        return Map.of(
+                "shop",
+                new SourceSpec(
+                        plain.tables(),
+                        plain.rejects(),
+                        plain.postgres(),
+                        plain.kafka(),
+                        Optional.of(Map.of("orders", Map.of(here, List.of(there)))),
+                        Optional.empty()));
+    }
+
+    private static void check(Map<String, SourceSpec> sources, String columns) {
+        var orders = new SourceFile("orders", "CREATE TABLE orders (id INT PRIMARY KEY, " + columns + ");");
+        rig.admin.checkDeclarations(
+                new CheckDeclarations(SourceDeclarations.edits(rig.admin, sources), List.of(orders)));
     }
 
     @Test

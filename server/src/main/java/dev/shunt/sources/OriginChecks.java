@@ -11,9 +11,11 @@ import dev.shunt.sources.sink.Halt;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * Asks a source's origin, before anything is applied, whether the source would stop. It asks only about what is to change, so a source
@@ -53,6 +55,49 @@ final class OriginChecks {
             // The planner tells of a mistake in the SQL, and better.
             return Optional.empty();
         }
+    }
+
+    /** A new column is filled before the swap, and so under the declaration that is live until then. */
+    Optional<String> refusalOfNewColumns(SourceSpec declared, SourceSpec wanted) {
+        try {
+            return tablesOf(wanted).stream()
+                    .filter(table -> declared.tables().containsKey(table.name()))
+                    .flatMap(table -> newlyMapped(table, declared, wanted)
+                            .map(column -> ("column %2$s of %1$s would be filled before columns.%1$s.%2$s takes effect;"
+                                            + " apply the change of shunt.toml first, and then add the column")
+                                    .formatted(table.name(), column)))
+                    .findFirst();
+        } catch (SqlException _) {
+            // The planner tells of a mistake in the SQL.
+            return Optional.empty();
+        }
+    }
+
+    /** It leaves out a column that is renamed here, which takes over the origin's column from one that goes. */
+    private Stream<String> newlyMapped(TableDefinition table, SourceSpec declared, SourceSpec wanted) {
+        List<String> after = namesOf(table);
+        List<String> before =
+                live.table(table.name()).map(OriginChecks::namesOf).orElse(after);
+        List<String> freed = before.stream()
+                .filter(column -> !after.contains(column))
+                .flatMap(column -> originNames(declared, table, column).stream())
+                .toList();
+        return after.stream().filter(column -> {
+            List<String> names = originNames(wanted, table, column);
+            return !before.contains(column)
+                    && !names.equals(originNames(declared, table, column))
+                    && Collections.disjoint(names, freed);
+        });
+    }
+
+    private static List<String> originNames(SourceSpec spec, TableDefinition table, String column) {
+        return spec.mappedColumnsOf(table.name()).getOrDefault(column, List.of(column));
+    }
+
+    private static List<String> namesOf(TableDefinition table) {
+        return table.columns().stream()
+                .map(TableDefinition.ColumnDefinition::name)
+                .toList();
     }
 
     private List<TableDefinition> tablesOf(SourceSpec spec) {

@@ -191,6 +191,12 @@ public final class Sources implements SourceHost {
                 .orElse(live)
                 .forEach((name, spec) ->
                         checks.refusalOf(spec, !spec.equals(live.get(name))).ifPresent(why -> refuse(name, why)));
+        request.sources()
+                .orElse(live)
+                .forEach((name, wanted) -> Optional.ofNullable(live.get(name))
+                        .filter(declared -> !declared.equals(wanted))
+                        .flatMap(declared -> checks.refusalOfNewColumns(declared, wanted))
+                        .ifPresent(why -> refuse(name, why)));
         return changes;
     }
 

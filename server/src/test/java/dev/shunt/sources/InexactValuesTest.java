@@ -32,6 +32,9 @@ class InexactValuesTest {
             TIME           | TIMESTAMP     |                     | 2024-01-01 10:00
             CHAR(3)        | TEXT          | a                   | 'a '
             NUMERIC        | CHAR(9)       | 1.5                 | 1.50
+            UUID           | CHAR(32)      | 7d3a91ce52af4e0b9a6c1f84e2d5ac37     | 7D3A91CE52AF4E0B9A6C1F84E2D5AC37
+            UUID           | CHAR(36)      | 7d3a91ce-52af-4e0b-9a6c-1f84e2d5ac37 | 7d3a-91ce-52af-4e0b-9a6c1f84e2d5ac37
+            UUID           | BPCHAR        | 7d3a91ce-52af-4e0b-9a6c-1f84e2d5ac37 | 7d3a91ce52af4e0b9a6c1f84e2d5ac37
             VARCHAR(1)     | TEXT          | a                   | 'a '
             """)
     void aKeyThatCouldBecomeAnothersStopsTheSource(String here, String there, String exact, String inexact)

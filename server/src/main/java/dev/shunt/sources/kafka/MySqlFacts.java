@@ -31,6 +31,11 @@ final class MySqlFacts {
         var added = new TreeMap<>(earlier.orElse(TableFacts.NONE).addedAtMillis());
         // The connector may send a statement again.
         ddl.addedColumns().forEach(column -> added.putIfAbsent(column, sentMillis));
+        // A record of the very millisecond in which a column was added may have a value under its first name.
+        earlier.orElse(TableFacts.NONE)
+                .addedAtMillis()
+                .forEach((column, millis) ->
+                        ddl.newNamesOf(Set.of(column)).forEach(name -> added.putIfAbsent(name, millis - 1)));
         return columns.isEmpty() && earlier.isPresent()
                 ? new TableFacts(List.of(), earlier.get().traits(), added)
                 : of(columns, generated, added);

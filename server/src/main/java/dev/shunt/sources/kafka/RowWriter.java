@@ -112,7 +112,9 @@ final class RowWriter {
     /** {@code old} supplies what the record leaves out. */
     void write(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Object[] old) {
         for (int column : upsert.nullOrUnchanged()) {
-            if (mayHaveKept(record, upsert, column)) {
+            if (changesKey(record) && departed.isEmpty() && followsOnlyTopics()) {
+                throw movedOutOfOrder(record, column);
+            } else if (mayHaveKept(record, upsert, column)) {
                 throw gap(
                         record,
                         "Debezium sends null for a value such as %s whether it is NULL or unchanged"
@@ -144,6 +146,19 @@ final class RowWriter {
         return Halt.stopped(("the record at %s may leave a large value unchanged, but %s; set REPLICA IDENTITY FULL for"
                         + " the origin's table, have the connector take a new snapshot, and run shunt reset-source")
                 .formatted(placeOf(record), why));
+    }
+
+    private boolean followsOnlyTopics() {
+        return sink.record().spec().kafka().orElseThrow().followsOnlyTopics();
+    }
+
+    /** No replica identity helps here, as only the deletion has the old row. */
+    private Halt movedOutOfOrder(ConsumerRecord<?, ?> creation, int column) {
+        return Halt.stopped(("the record at %s gives a row another key, and has null for %s, which Debezium sends"
+                        + " whether it is NULL or unchanged. Only the old key's deletion tells which, and that may be in"
+                        + " another partition; declare the source's connector in place of follows = \"topic\", and run"
+                        + " shunt reset-source")
+                .formatted(placeOf(creation), target.columnNames().get(column)));
     }
 
     /** Whether the row may have had a value there that Debezium did not know. */

@@ -20,15 +20,18 @@ final class CatalogFacts {
     /**
      * Of a table {@code e}, as JSON. The arrays that it lists are those for which Debezium has a placeholder. Only partitions tell that a
      * column was added with a default. A table's row type is written anew when the table is renamed, moved or given another owner.
+     * A string of up to 64 bits is smaller than a TOAST pointer, so no update leaves it out.
      */
     static final String QUERY = """
             jsonb_build_object(
                 'identities', (SELECT jsonb_agg(DISTINCT ARRAY(SELECT attname FROM pg_attribute
                         WHERE attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY 1))
                     FROM pg_class c JOIN pg_index ON indrelid = c.oid WHERE c.oid = %1$s AND relreplident <> 'f' AND %2$s),
-                'traits', (SELECT jsonb_object_agg(attname, CASE WHEN t.typoutput = 'bpcharout'::regproc THEN 'PADDED_TEXT'
+                'traits', (SELECT jsonb_object_agg(attname, CASE WHEN t.typoutput = 'bpcharout'::regproc
+                            AND greatest(atttypmod, t.typtypmod) > 0 THEN 'PADDED_TEXT'
                         WHEN t.typcategory = 'S' THEN 'TEXT' ELSE 'NULL_IF_UNCHANGED' END)
                     FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = e.oid AND t.typcategory IN ('S', 'A', 'V')
+                        AND NOT (t.typcategory = 'V' AND atttypmod BETWEEN 1 AND 64)
                         AND t.typname NOT IN ('_text', '_varchar', '_bpchar', '_json', '_jsonb', '_bytea', '_int4', '_int8', '_uuid')),
                 'defaulted', ARRAY(SELECT DISTINCT attname FROM pg_attribute WHERE attrelid = %1$s AND atthasmissing ORDER BY 1),
                 'rowType', (SELECT t.xmin FROM pg_type t WHERE t.oid = e.reltype), 'owner', e.relowner)""".formatted(TREE, Origin.IS_IDENTITY);

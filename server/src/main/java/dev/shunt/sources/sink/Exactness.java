@@ -83,6 +83,13 @@ final class Exactness {
         };
     }
 
+    /** For a text that is padded to its column's width. A {@code CHAR(32)} has no room for a UUID's dashes in any row. */
+    static boolean isUsualPaddedSpelling(String text, Object value, Type type) {
+        return isUsualSpelling(text.stripTrailing(), value, type)
+                || (type.kind() == Type.Kind.UUID
+                        && text.equals(ValueText.format(value).replace("-", "")));
+    }
+
     private static boolean isSameNumber(String one, String other) {
         try {
             return new BigDecimal(one.strip()).compareTo(new BigDecimal(other)) == 0;

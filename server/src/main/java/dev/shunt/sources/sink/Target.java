@@ -234,7 +234,7 @@ public final class Target {
         boolean isPadded = has(column, TableFacts.Trait.PADDED_TEXT);
         return (isPadded || has(column, TableFacts.Trait.TEXT))
                 && !Exactness.isUsualSpelling(text, value, type)
-                && !(isPadded && Exactness.isUsualSpelling(text.stripTrailing(), value, type));
+                && !(isPadded && Exactness.isUsualPaddedSpelling(text, value, type));
     }
 
     /** For a decimal that comes without its scale. If the column's has changed, nothing says whether or when the origin's has. */
