@@ -95,6 +95,29 @@ public final class Authorship {
         return revoked;
     }
 
+    /**
+     * The right under its relation's later names. A migration counts as a rename if it edits the relation, takes the right
+     * off it, and gives it on one that it creates.
+     */
+    Set<Right> underLaterNames(Right right) {
+        var all = new HashSet<>(Set.of(right));
+        for (PastMigration migration : newestFirst.reversed()) {
+            List<DefinitionEdit> edits = migration.edits();
+            if (all.stream()
+                    .anyMatch(known -> migration.editOf(known.target()).isPresent()
+                            && Right.before(edits).contains(known)
+                            && !Right.after(edits).contains(known))) {
+                edits.stream()
+                        .filter(edit -> edit.before().isEmpty())
+                        .map(edit -> right.on(edit.name()))
+                        .filter(Right.after(edits)::contains)
+                        .forEach(all::add);
+            }
+        }
+        all.remove(right);
+        return all;
+    }
+
     /** The first migration made the graph, so every drop would undo it. */
     private boolean isRecent(PastMigration migration) {
         return migration.id() > 1 && nowMillis - migration.atMillis() < RECENT.toMillis();
@@ -147,7 +170,11 @@ public final class Authorship {
         Set<List<String>> gone = phrasesOf(earlier.sqlBefore()).collect(Collectors.toCollection(HashSet::new));
         Stream.concat(phrasesOf(earlier.sqlAfter()), phrasesOf(edit.sqlBefore()))
                 .forEach(gone::remove);
-        return phrasesOf(edit.sqlAfter()).anyMatch(gone::contains);
+        Set<List<String>> brought = phrasesOf(earlier.sqlAfter()).collect(Collectors.toCollection(HashSet::new));
+        phrasesOf(earlier.sqlBefore()).forEach(brought::remove);
+        Set<List<String>> own = phrasesOf(edit.sqlAfter()).collect(Collectors.toSet());
+        boolean keepsTheirs = !brought.isEmpty() && own.containsAll(brought);
+        return !keepsTheirs && !Collections.disjoint(own, gone);
     }
 
     private static Stream<List<String>> phrasesOf(Optional<String> sql) {

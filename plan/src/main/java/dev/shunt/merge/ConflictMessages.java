@@ -71,9 +71,18 @@ record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship a
                                 .orElse(""));
     }
 
+    String ofRevokingRenamed(List<Right> rights) {
+        return "You revoke rights on what has been renamed since, so these would stay:\n  %s\n\nNothing was changed. Make the edit in a new shunt export, under the live name."
+                .formatted(linesOf(rights));
+    }
+
     String ofRevoked(List<Right> rights) {
         return "This would give back rights that somebody else has revoked:\n  %s\n\nNothing was changed. Take them out of your grants, or apply with --overwrite."
-                .formatted(rights.stream().map(Right::inWords).sorted().collect(Collectors.joining("\n  ")));
+                .formatted(linesOf(rights));
+    }
+
+    private static String linesOf(List<Right> rights) {
+        return rights.stream().map(Right::inWords).sorted().collect(Collectors.joining("\n  "));
     }
 
     String ofInvalidGraph(SqlException error, List<String> suspects) {

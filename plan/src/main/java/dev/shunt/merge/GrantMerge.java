@@ -76,6 +76,18 @@ public final class GrantMerge {
                 .toList();
     }
 
+    /** The rights that the folder revokes, and that would stay live under a later name of their relation. */
+    List<Right> keptUnderAnotherName(Authorship authorship) {
+        Set<Right> inFolder = Right.in(folder, _ -> true);
+        return without(removed, liveRights).stream()
+                .map(authorship::underLaterNames)
+                .filter(later -> Collections.disjoint(later, inFolder))
+                .flatMap(Set::stream)
+                .filter(this::holds)
+                .distinct()
+                .toList();
+    }
+
     /** @param edits of the live graph, a whole statement at a time */
     List<DefinitionEdit> narrowed(List<DefinitionEdit> edits) {
         var texts = new LinkedHashMap<String, Optional<DefinitionText>>();

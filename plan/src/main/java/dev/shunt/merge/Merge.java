@@ -85,6 +85,10 @@ public final class Merge {
                 throw new Refusal(conflicts().ofRevokingOnMissing(relation));
             }
         }
+        List<Right> staying = merge.keptUnderAnotherName(authorship);
+        if (!staying.isEmpty()) {
+            throw new Refusal(conflicts().ofRevokingRenamed(staying));
+        }
         List<DefinitionEdit> narrowed = merge.narrowed(edits);
         edits.clear();
         edits.addAll(narrowed);

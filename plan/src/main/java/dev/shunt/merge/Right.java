@@ -51,6 +51,14 @@ record Right(Privilege privilege, String target, boolean isOnSchema, String gran
         return new Right(privilege, relation, false, grantee);
     }
 
+    boolean isOnAny(Set<String> relations) {
+        return !isOnSchema && relations.contains(target);
+    }
+
+    boolean hasTargetOf(Right other) {
+        return isOnSchema == other.isOnSchema && target.equals(other.target);
+    }
+
     /** Such as "SELECT on pay to ann". */
     String inWords() {
         return "%s on %s%s to %s".formatted(privilege, isOnSchema ? "schema " : "", target, grantee);

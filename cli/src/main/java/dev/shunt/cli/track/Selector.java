@@ -2,6 +2,7 @@ package dev.shunt.cli.track;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.cli.input.GraphInput;
+import dev.shunt.merge.GrantSelection;
 import dev.shunt.sql.WrittenDefinition;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.DefinitionText;
@@ -41,9 +42,9 @@ public final class Selector {
 
     /** With nothing to select, it starts from all. */
     public List<DefinitionEdit> pick(List<String> select, List<String> exclude) {
-        var names = new HashSet<>(select.isEmpty() ? paths.keySet() : withSuccessors(withGrants(union(select))));
+        var names = new HashSet<>(select.isEmpty() ? paths.keySet() : withGrants(union(select)));
         names.removeAll(withGrants(union(exclude)));
-        return edits.stream().filter(edit -> names.contains(edit.name())).toList();
+        return new GrantSelection(folder, edits).of(names);
     }
 
     /** A grant that comes or goes does so with any of its tables and views. */
@@ -55,23 +56,6 @@ public final class Selector {
                 all.add(edit.name());
             }
         }
-        return all;
-    }
-
-    /** A grant that goes may name other relations too. Their grants come along, or the base would lose rights that stay live. */
-    private Set<String> withSuccessors(Set<String> names) {
-        var all = new HashSet<>(names);
-        Set<String> grants;
-        do {
-            Set<String> relations = edits.stream()
-                    .filter(edit -> edit.after().isEmpty() && all.contains(edit.name()))
-                    .map(Selector::parsed)
-                    .filter(WrittenDefinition::isGrant)
-                    .flatMap(grant -> grant.inputs().stream())
-                    .collect(Collectors.toSet());
-            grants = withGrants(relations);
-            grants.removeAll(relations);
-        } while (all.addAll(grants));
         return all;
     }
 
