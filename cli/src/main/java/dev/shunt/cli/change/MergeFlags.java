@@ -8,6 +8,7 @@ import dev.shunt.cli.track.BaseFile;
 import dev.shunt.cli.track.Selector;
 import dev.shunt.cli.track.Tracker;
 import dev.shunt.client.AdminClient;
+import dev.shunt.merge.GrantSelection;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import java.io.IOException;
@@ -120,10 +121,13 @@ final class MergeFlags {
 
     /** What is only live may be a colleague's, so nothing is dropped. */
     private Edits selectedWithoutBase(GraphInput input, AdminClient client) {
-        List<DefinitionEdit> edits = GraphText.editsBetween(client.liveSources(), input.sources()).stream()
+        List<SourceFile> live = client.liveSources();
+        List<DefinitionEdit> edits = GraphText.editsBetween(live, input.sources()).stream()
                 .filter(edit -> edit.after().isPresent())
                 .toList();
-        return new Edits(pick(edits, input), false, overwrite, List.of());
+        List<DefinitionEdit> picked = pick(edits, input);
+        new GrantSelection(new GraphText(input.sources()), edits).requireNoneOnlyLive(new GraphText(live), picked);
+        return new Edits(picked, false, overwrite, List.of());
     }
 
     private List<DefinitionEdit> pick(List<DefinitionEdit> edits, GraphInput input) {
