@@ -9,6 +9,9 @@ IDs that begin with N, G or M are of later independent tests (model-run). The RE
 | K4 to K8, I9; I4's zero dates, floats and arrays' bounds; K59 | Begun, on the branch `wip/origin`: a source looks at its origin. K4, K7 and I9 have no test yet, as they need a real MySQL |
 | N-S1, the rest of I2; a dbt source's table that no model read (the rest of M8) | Wrong answers that are not fixed, and have no test yet |
 | N-S3, N-S7, and N-S4 for PostgreSQL | [Needless stops](needless-stops-of-sources.md) that the fixes of I7, I6 and I2 brought. Those stay, as a wrong table was worse. No test yet |
+| N-R1: a restore that is given up as it is run again reports rows that it lacks | A narrow fix and its test wait on the branch `wip/restore` |
+| N-R2: one slow clock of three expires a changelog early, across two failovers | Not fixed, and no test. Of two clocks, `medianOf` takes the one nearer a stale time, and the guard against jumps dies with its coordinator |
+| S4, S5 and K14 at once | `LargeInputIT.soAreAllAtOnce` lost its node's connections in one CI run of three, probably as the shares add up to more than the smallest heap. It is disabled until that is mended |
 | K2 | A window of about a second stays after a client's own timeout. [No design can close it](../leases-on-requests.md) |
 | K3 | A start at which every first voter's folder is empty equals a real first start, so we see no further fix |
 | K9, K16, K49, K53, K54, D1, D3, O1, I1, I6, I15, N-C3, N-C4, N-C8, N-H3, N-O6 | Fixed in part. Each has a narrow remainder, which its file names. Only those of K9, D3 and N-O6 have a test |
@@ -53,6 +56,7 @@ one noisy run had a lone insert at 13.5 ms, from 9.9. At a load of 170, `Convers
 ### Tests that changed
 Someone who did not write them has read the changes to `MergeTest`, `GrantsIT`, `LedgerAuditTest`, `SubscribeIT`, `AddressesIT`, `OverlappingDeletesTest`, `CountedRowsTest`, `KafkaSourceIT`, `AbsentFieldsTest` and `SetAsideRebuildsTest`,
 and found them as strict or intended. So too for [three simulations that rested on luck](simulations-rested-on-luck.md), but for one check of a passing state in `RestartsTest`.
+**`SuspectDiskTest` now flips one bit of a sole voter's log, where it destroyed the segment.** Both cases should be kept.
 **`DebeziumCrashIT` has a narrower fault:** it no longer kills Connect while that has emptied its file of offsets. The case that replaces it has made-up records, and wants a real connector.
 
 The promise that the views' time never goes back (P31) now has an exception, for a time that most clocks call wrong. [Why](../the-agreed-time.md).
