@@ -24,8 +24,9 @@ final class DateTimeText {
     private static final String TIME_AND_ZONE =
             "(?:(?:t|\\s+)" + TIME + ")?(?<era>\\s+(?:bc|ad)(?![a-z]))?" + ZONE + "(?<lateEra>\\s+(?:bc|ad))?";
     private static final Pattern TIME_ALONE = Pattern.compile("(?:\\d{4}-\\d\\d-\\d\\d\\s+)?" + TIME + ZONE);
-    private static final Pattern WEEKDAY = Pattern.compile(
-            "^(?:(?:sun|mon|fri)(?:day)?|tue(?:s|sday)?|wed(?:s|nesday)?|thu(?:r|rs|rsday)?|sat(?:urday)?)[\\s,]+");
+    static final String WEEKDAYS =
+            "(?:sun|mon|fri)(?:day)?|tue(?:s|sday)?|wed(?:s|nesday)?|thu(?:r|rs|rsday)?|sat(?:urday)?";
+    private static final Pattern WEEKDAY = Pattern.compile("^(?:" + WEEKDAYS + ")[\\s,]+");
 
     /** A time without colons, as in 103000 or 1030. */
     private static final String COMPACT_TIME = "(\\d\\d)(\\d\\d)(?:(\\d\\d)|(?!\\.))(?![\\d:])";
@@ -319,6 +320,10 @@ final class DateTimeText {
             throw fieldOutOfRange(text);
         }
         return micros;
+    }
+
+    static boolean namesMonth(String word) {
+        return !word.isEmpty() && Character.isLetter(word.charAt(0)) && month(word) > 0;
     }
 
     /** Negative for a word that names no month. */

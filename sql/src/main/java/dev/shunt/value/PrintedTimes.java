@@ -1,0 +1,41 @@
+package dev.shunt.value;
+
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+
+/** Puts the fields of a time, as git, a browser or a web server prints it, in the order that {@link DateTimeText} reads. It judges none of them. */
+final class PrintedTimes {
+    /** The colon is that of a web server's {@code 05/Mar/2024:09:15:00}. */
+    private static final Pattern BETWEEN_FIELDS =
+            Pattern.compile("[\\s\\h,;@()\\[\\]\"']+|(?<=\\d)_(?=\\d)|(?<=/\\d{4}):");
+
+    private static final Pattern WITHIN_DATE = Pattern.compile("[-/.]|(?<=\\d)(?=[a-z])|(?<=[a-z])(?=\\d)");
+    private static final Pattern NOISE = Pattern.compile("at|on|t|" + DateTimeText.WEEKDAYS);
+    private static final Pattern OF_TIME = Pattern.compile("\\d+:\\d.*|[ap]m");
+    private static final int MOST_FIELDS = 25;
+
+    private PrintedTimes() {}
+
+    /** {@code Tue Mar 5 09:15:00 CET 2024} becomes {@code mar-5-2024 09:15:00 cet}. */
+    static String inUsualOrder(String text) {
+        var date = new ArrayList<String>();
+        var time = new ArrayList<String>();
+        var zoneAndEra = new ArrayList<String>();
+        for (String field : BETWEEN_FIELDS.split(text.toLowerCase(Locale.ROOT), MOST_FIELDS)) {
+            if (field.isEmpty() || NOISE.matcher(field).matches()) {
+                continue;
+            }
+            List<String> parts = List.of(WITHIN_DATE.split(field, MOST_FIELDS));
+            if (OF_TIME.matcher(field).matches()) {
+                time.add(field);
+            } else if (Character.isDigit(field.charAt(0)) || DateTimeText.namesMonth(parts.getFirst())) {
+                date.addAll(parts);
+            } else {
+                zoneAndEra.add(field);
+            }
+        }
+        return String.join("-", date) + " " + String.join(" ", time) + " " + String.join(" ", zoneAndEra);
+    }
+}
