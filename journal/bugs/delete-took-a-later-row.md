@@ -6,18 +6,21 @@
 
 **Cause.** The ledger answered [`Recount`](overlapping-deletes.md) whether it knew of the deletion or only suspected one. The recount asked only whether the key had a row. A load even recounted before its first try.
 
-**Fix.** From feature level 5, `Recounts` has the ledger answer `Conflict`:
+**Fix.** From feature level 5, one rule (`Transactions.mayHaveBeenReplaced`) refuses the commit:
 - if a deletion is known by its hash to have had a counted key;
-- if one is known only by its bounds, and a counted key may have been written after it;
-- for counts beyond the 4 MiB that a commit lists, if any key of their table may have been deleted and then written.
+- if one is known only by its bounds, and anything may have written a counted key since its count. The large load that is being applied is left out, as its locks know its keys.
 
+The ledger applies it to the counts that a commit lists. For those beyond 4 MiB, the recount asks the coordinator to apply it, a megabyte of keys at a time.
 The look that a load takes before its first try no longer moves the points of its counts.
 
+**The first fix** looked for a write at a *later point* than the deletion. That missed a rival that deletes and inserts in one transaction, and a count so old that the ledger had
+merged both under one point. It also refused unlisted counts whenever any row of their table was deleted and written again.
+
 **Cost.** Of two deadlocked transactions that each replace the same rows, by `DELETE` and `INSERT`, one now fails with `40001`, as the manual says; both used to commit.
-The last two rules can refuse a transaction whose rows were not touched. `OverlappingDeletesTest.itStillDoesNotConflictWithAWriteThatLeavesTheRowThere` demanded the bug: its rival deleted a counted row, and now only overwrites it.
+The second rule can refuse a transaction whose rows were not touched, in the same two cases as for a read: a transaction of over 400,000 rows spans them, or a million rows have been written since.
+Loads put the hashes of their keys into the log for ten minutes after a `DELETE` by key, as after a reading write. One more endpoint.
+
+`OverlappingDeletesTest.itStillDoesNotConflictWithAWriteThatLeavesTheRowThere` demanded the bug: its rival deleted a counted row, and now only overwrites it.
 So did `CountedRowsTest`, whose ten recounts now come from doubts.
 
-**What is left.** Where only bounds are known, or the counts are not listed, a deletion and a new row at one point pass for an overwrite. That takes a rival that does both in one transaction,
-or a count so old that the ledger has merged both among its last million keys.
-
-**Tests.** Three in `LoadsTest` whose names have `CountedAgain`, and `OverlappingDeletesTest.theOtherFailsThoughANewRowHasTheKeyByThen`.
+**Tests.** Five in `LoadsTest` whose names have `Counted`; `OverlappingDeletesTest.theOtherFailsThoughANewRowHasTheKeyByThen` and `aRowThatIsReplacedInOneTransactionStaysHoweverManyWereCounted`.

@@ -7,12 +7,13 @@ Likewise, `INSERT ... SELECT` from a stopped view overwrote rows that had been w
 
 **Cause.** An `UPDATE` or a `DELETE` depended only on the rows that it wrote. And every dependency was as of the snapshot, not as of the view that was read.
 
-**Fix.** After an `UPDATE` or a reading `DELETE` that may have missed a row, each plain `INSERT` into that table depends on its key as of that statement's point.
+**Fix.** After an `UPDATE` or a reading `DELETE` that may have missed a row, each row of a plain `INSERT` or a `COPY` into that table depends on its key as of that statement's point.
 A statement's point is the earliest that it read. Our first fix depended on the keys that the `WHERE` names. An independent test of it (model-run) got past that with
 `1 = 1 AND id = 7`, a join and a cast, so not knowing the keys is now the safe case.
 
-**Test.** `LostUpdatesTest`.
+That fix left `COPY` blind. Reading the code for it showed one more hole: beyond 200,000 keys, `ConflictWatch` took a table's first read for its earliest. After a miss,
+a large `UPDATE` and then the `INSERT`, it did not see a row that had come before the `UPDATE`. It now goes back to the earliest point.
 
-**Cost.** Such transactions now get `40001`.
+**Tests.** `LostUpdatesTest`, `LargeTransactionIT.aRowThatAnUpdateMissedIsNotOverwrittenAfterALargeUpdate`.
 
-**Left.** A `COPY` after such a statement stays blind.
+**Cost.** Such transactions now get `40001`. A `COPY` after such a statement, as in `BEGIN; DELETE FROM t; COPY t ...`, tracks its keys as a large `UPDATE` does.

@@ -131,6 +131,15 @@ class LargeTransactionIT {
     }
 
     @Test
+    void aRowThatAnUpdateMissedIsNotOverwrittenAfterALargeUpdate() throws Exception {
+        Postgres.execute(large, "BEGIN; UPDATE items SET n = n + 1 WHERE id = 7");
+        Postgres.execute(other, "INSERT INTO items VALUES (7, 5)");
+        Postgres.execute(large, "UPDATE items SET n = n + 1 WHERE id <> 7; INSERT INTO items VALUES (7, 1)");
+        assertThatThrownBy(() -> Postgres.execute(large, "COMMIT")).hasFieldOrPropertyWithValue("SQLState", "40001");
+        assertTotal(ROWS + 1, ROWS + 5);
+    }
+
+    @Test
     void everyKeyCanMoveAndLaterStatementsReadTheResult() throws Exception {
         Postgres.execute(large, "BEGIN; UPDATE items SET id = id + 2, n = id; DELETE FROM items WHERE id > 6");
         assertThat(Postgres.query(large, "SELECT count(*), sum(id), sum(n) FROM items"))

@@ -39,6 +39,7 @@ import dev.shunt.coordinator.traffic.WriteIntake;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.health.Throughput;
 import dev.shunt.ledger.Import;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.VersionReader;
 import dev.shunt.protocol.WritePart;
@@ -194,6 +195,7 @@ final class Coordinator {
     }
 
     CompletableFuture<ToCoordinator.Pending> pending(ToCoordinator.FindPending request) {
+        loads.expectReadingWrites();
         return request.locks()
                 .map(wanted -> locks.lock(wanted).thenCompose(_ -> pending.find(request)))
                 .orElseGet(() -> pending.find(request));
@@ -206,6 +208,10 @@ final class Coordinator {
                                 new ToCoordinator.Turn(gateway, request.keys().hashes()[0]))
                         .thenCompose(_ -> pending.findRows(request.keys())))
                 .orElseGet(() -> pending.findRows(request.keys()));
+    }
+
+    CompletableFuture<Boolean> mayHaveBeenReplaced(KeysRead counted) {
+        return pending.mayHaveBeenReplaced(counted);
     }
 
     CompletableFuture<Void> endTurn(ToCoordinator.Turn turn) {

@@ -98,6 +98,9 @@ public final class CoordinatorService implements Ledger.Leadership {
         transport.serveDirectly(
                 ToCoordinator.PENDING_ROWS,
                 (_, request) -> loop.submit(() -> current().pendingRows(request)));
+        transport.serve(
+                ToCoordinator.REPLACED,
+                (_, counted) -> loop.submit(() -> current().mayHaveBeenReplaced(counted)));
         transport.serveDirectly(
                 ToCoordinator.END_TURN, (_, turn) -> loop.submit(() -> current().endTurn(turn)));
         transport.serve(

@@ -41,6 +41,7 @@ final class ConflictWatch implements AutoCloseable {
     /** Of the writes that came without hashes, of which there are few. */
     private final List<KeyBounds> boundsWritten = new ArrayList<>();
 
+    private final Map<StoreId, CommitPoint> watchedFrom = new HashMap<>();
     private final Map<StoreId, CommitPoint> fetchedUpTo = new HashMap<>();
     private long fetchedAt = System.nanoTime() - FETCH_EVERY.toNanos();
     private long count;
@@ -52,15 +53,15 @@ final class ConflictWatch implements AutoCloseable {
         Arrays.stream(soFar.hashes()).forEach(read::add);
         for (KeysRead.OfTable table : soFar.tables()) {
             boundsRead.add(table.bounds());
-            fetchedUpTo.put(table.bounds().table(), table.earliest());
+            watchFrom(table.bounds().table(), table.earliest());
         }
     }
 
-    /** A transaction's reads come in the order of their points, so all keys of a table count as read with its first. */
+    /** All keys of a table count as read with its earliest. That may come late, as when an INSERT depends on what an UPDATE missed. */
     void add(Write.KeyRead key) {
         read.add(WritePart.keyHash(key.table(), key.key()));
         boundsRead.add(key.table(), key.key());
-        fetchedUpTo.putIfAbsent(key.table(), key.readAt());
+        watchFrom(key.table(), key.readAt());
         if (++count % READS_BETWEEN_CLOCK_CHECKS == 0 && System.nanoTime() - fetchedAt > FETCH_EVERY.toNanos()) {
             keepRecentWrites();
         }
@@ -96,6 +97,14 @@ final class ConflictWatch implements AutoCloseable {
     public void close() {
         read.close();
         written.close();
+    }
+
+    private void watchFrom(StoreId table, CommitPoint point) {
+        CommitPoint earliest = watchedFrom.get(table);
+        if (earliest == null || !point.covers(earliest)) {
+            watchedFrom.put(table, point);
+            fetchedUpTo.put(table, point);
+        }
     }
 
     private void keepRecentWrites() {

@@ -23,6 +23,7 @@ import dev.shunt.health.Resource;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToCoordinator;
@@ -153,6 +154,13 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public FoundKeys findKeys(List<TableKeys> keys) {
         return keyLookup.find(keys, Optional.empty());
+    }
+
+    @Override
+    public boolean mayHaveBeenReplaced(List<Write.KeyRead> counted) {
+        var keys = new KeysRead.Builder();
+        counted.forEach(keys::add);
+        return shape.get().featureLevel() >= 5 && coordinator.ask(ToCoordinator.REPLACED, keys.build());
     }
 
     @Override

@@ -85,6 +85,11 @@ final class Backlog {
         return point.position() >= start && end().covers(point) ? endingAt(point).load : Optional.empty();
     }
 
+    /** Whether the piece that ends there has rows that came through the log. False if it has been trimmed. */
+    boolean hasChangesAt(CommitPoint point) {
+        return point.position() > start && endingAt(point).writes.changes().rows() > 0;
+    }
+
     void trimTo(CommitPoint point) {
         largeLoadRows.headMap(point.position(), true).clear();
         beforeStart = endingAt(point);

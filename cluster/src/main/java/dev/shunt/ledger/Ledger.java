@@ -19,6 +19,7 @@ import dev.shunt.planner.PlanFootprint;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeptFiles;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
@@ -365,6 +366,16 @@ public final class Ledger implements LogApplier {
     /** The keys written to each table after its point, up to {@link #committed}. */
     public synchronized ToCoordinator.RecentWrites writesAfter(Map<StoreId, CommitPoint> points, boolean paused) {
         return new ToCoordinator.RecentWrites(transactions.recentKeys().after(points), committed(), paused);
+    }
+
+    /** See {@link Transactions#mayHaveBeenReplaced}. */
+    public synchronized boolean mayHaveBeenReplaced(KeysRead counted) {
+        return transactions.mayHaveBeenReplaced(counted);
+    }
+
+    /** See {@link Transactions#mayHaveBeenLoaded}. */
+    public synchronized boolean mayHaveBeenLoaded(KeysRead keys) {
+        return transactions.mayHaveBeenLoaded(keys);
     }
 
     public synchronized KeptFiles keptFiles() {

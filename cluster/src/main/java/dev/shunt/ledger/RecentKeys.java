@@ -97,6 +97,11 @@ final class RecentKeys {
                         .filter(write -> !read.listed() || mayHaveChanged(write, readAt)));
     }
 
+    /** Whether the write at this point has not been merged with others yet. */
+    boolean knowsApart(CommitPoint point) {
+        return !newest.isEmpty() && point.covers(newest.getFirst().point);
+    }
+
     /** Those of each table after its point, perhaps with others. */
     List<KeysWritten> after(Map<StoreId, CommitPoint> points) {
         return points.entrySet().stream()

@@ -3,9 +3,11 @@ package dev.shunt.ledger;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.ledger.RecentKeys.Written;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeptFiles;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadInProgress;
@@ -175,6 +177,32 @@ final class Transactions {
                         .isPresent();
     }
 
+    /**
+     * Whether one of these counted rows may have been deleted since, though its key has a row now. A recount cannot see that.
+     * Where a deletion is known only by its bounds, any write of the key may be it, or may have followed it in the same transaction.
+     * The caller has made sure that the large load, if there is one, deletes none of them.
+     */
+    boolean mayHaveBeenReplaced(KeysRead counted) {
+        List<Written> suspects = recentDeletions.conflicting(counted).toList();
+        return suspects.stream().anyMatch(deletion -> deletion.keys().hashes().isPresent())
+                || (!suspects.isEmpty()
+                        && writesBesideLargeLoad(counted).findAny().isPresent());
+    }
+
+    /** Whether a load other than the large one may have changed one of these keys since it was read. */
+    boolean mayHaveBeenLoaded(KeysRead keys) {
+        return writesBesideLargeLoad(keys)
+                .anyMatch(write -> write.keys().hashes().isEmpty() || !backlog.hasChangesAt(write.point()));
+    }
+
+    /** Its locks tell which keys it has, where the recent keys may know only its bounds. */
+    private Stream<Written> writesBesideLargeLoad(KeysRead keys) {
+        Optional<CommitPoint> placeOfLoad = loadInProgress()
+                .map(load -> new CommitPoint(load.from().position() + 1))
+                .filter(recentKeys::knowsApart);
+        return recentKeys.conflicting(keys).filter(write -> !placeOfLoad.equals(Optional.of(write.point())));
+    }
+
     boolean canAdvanceLoad() {
         return largeLoad.filter(load -> load.awaited().isEmpty()).isPresent();
     }
@@ -269,7 +297,7 @@ final class Transactions {
         boolean doubted = recentDeletions.conflictsWith(deletions.counted());
         boolean miscounted = doubted
                 && featureLevel >= 5
-                && new Recounts(recentKeys, recentDeletions).wouldMislead(deletions.counted());
+                && mayHaveBeenReplaced(deletions.counted().listed());
         if (doubted && !miscounted) {
             // Its load stays open, for the next try.
             outcomes.remember(id, new Outcome.Recount());

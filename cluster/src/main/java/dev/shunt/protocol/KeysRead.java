@@ -28,6 +28,11 @@ public record KeysRead(List<OfTable> tables, long[] hashes, long[] readAt) {
                         .toArray());
     }
 
+    /** Without the tables of which only the bounds are given. */
+    public KeysRead listed() {
+        return new KeysRead(tables.stream().filter(OfTable::listed).toList(), hashes, readAt);
+    }
+
     /** Unless they are {@code listed} among the hashes, every key within the bounds counts as read. */
     public record OfTable(KeyBounds bounds, CommitPoint earliest, boolean listed) {}
 

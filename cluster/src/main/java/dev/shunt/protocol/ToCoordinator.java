@@ -14,6 +14,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.value.Since;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -51,6 +52,10 @@ public interface ToCoordinator {
     Endpoint<FindRows, PendingChanges> PENDING_ROWS =
             new Endpoint<>("pending-rows", FindRows.class, PendingChanges.class);
     Endpoint<Turn, Void> END_TURN = new Endpoint<>("end-turn", Turn.class, Void.class);
+
+    /** Gives whether one of these counted rows may have been deleted since, though its key has just been found to have a row. */
+    @Since(5)
+    Endpoint<KeysRead, Boolean> REPLACED = new Endpoint<>("replaced", KeysRead.class, Boolean.class);
 
     /** Gives whether what was committed at the point is a load that is still being applied in parts. */
     Endpoint<CommitPoint, Boolean> IS_LOADING = new Endpoint<>("is-loading", CommitPoint.class, Boolean.class);
@@ -173,6 +178,12 @@ public interface ToCoordinator {
                 hashes[i] = WritePart.keyHash(table, keys.get(i));
             }
             return new HashedKeys(bounds.build().getFirst(), hashes);
+        }
+
+        public KeysRead readAt(CommitPoint point) {
+            var points = new long[hashes.length];
+            Arrays.fill(points, point.position());
+            return new KeysRead(List.of(new KeysRead.OfTable(bounds, point, true)), hashes, points);
         }
     }
 

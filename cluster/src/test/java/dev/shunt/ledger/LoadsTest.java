@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LoadsTest {
     private static final long TERM = 1;
@@ -146,16 +148,53 @@ class LoadsTest {
     }
 
     @Test
-    void countsThatAreTooManyToListAreCountedAgainUnlessADeletedKeyWasWrittenSince() {
+    void countsThatAreTooManyToListAreCountedAgainAndThenAskedForByKey() {
         reachLevelFive();
         commit(ChangeBlock.EMPTY, deleting(keys(true, 1), KeysRead.NONE, Optional.empty()));
         var wholeTable = new KeysRead.OfTable(KeyBounds.ofWholeTable(TABLE), CommitPoint.START, false);
         WritePart.Conditions counted = deleting(
                 keys(false, 0, 9), new KeysRead(List.of(wholeTable), new long[0], new long[0]), Optional.empty());
-        assertThat(commit(ChangeBlock.EMPTY, counted)).isEqualTo(new Outcome.Recount());
-
         commitRow(KeysRead.NONE);
-        assertThat(commit(ChangeBlock.EMPTY, counted)).isEqualTo(new Outcome.Conflict());
+        assertThat(commit(ChangeBlock.EMPTY, counted)).isEqualTo(new Outcome.Recount());
+        assertThat(ledger.mayHaveBeenReplaced(read(TABLE, 1))).isTrue();
+        assertThat(ledger.mayHaveBeenReplaced(read(TABLE, 2))).isFalse();
+    }
+
+    @Test
+    void aPurgeMayItselfHavePutAnotherRowInThePlaceOfACountedOne() {
+        reachLevelFive();
+        apply(new Step.OpenLoad(1));
+        var load = Optional.of(new LoadManifest(1, keys(true, 0, 1, 1, 9), List.of(List.of())));
+        commit(ChangeBlock.EMPTY, deleting(keys(false, 0, 9), KeysRead.NONE, load));
+        assertThat(commit(ChangeBlock.EMPTY, deleting(keys(true, 1), read(TABLE, 1), Optional.empty())))
+                .isEqualTo(new Outcome.Conflict());
+        assertThat(commit(ChangeBlock.EMPTY, deleting(keys(true, 2), read(TABLE, 2), Optional.empty())))
+                .isEqualTo(new Outcome.Recount());
+    }
+
+    /** The merged deletions have the point of their last, which is later than that of the new row. */
+    @Test
+    void aRowThatWasReplacedLongAgoIsNotCountedAgain() {
+        reachLevelFive();
+        commit(ChangeBlock.EMPTY, deleting(keys(true, 1), KeysRead.NONE, Optional.empty()));
+        commitRow(KeysRead.NONE);
+        for (int i = 0; i < 1 << 16; i++) {
+            commit(ChangeBlock.EMPTY, deleting(keys(true, 2), KeysRead.NONE, Optional.empty()));
+        }
+        assertThat(commit(ChangeBlock.EMPTY, deleting(keys(true, 1), read(TABLE, 1), Optional.empty())))
+                .isEqualTo(new Outcome.Conflict());
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyTheKeysThatALoadMayHaveAreUnknownUntilItIsComputed(boolean withHashes) {
+        apply(new Step.OpenLoad(1));
+        commitLoad(STAYING_HOLDERS, keys(withHashes, 10, 20));
+        commitRow(KeysRead.NONE);
+        assertThat(ledger.mayHaveBeenLoaded(read(TABLE, 10))).isTrue();
+        assertThat(ledger.mayHaveBeenLoaded(read(TABLE, 15))).isEqualTo(!withHashes);
+        assertThat(ledger.mayHaveBeenLoaded(read(TABLE, 1))).isFalse();
+        assertThat(ledger.mayHaveBeenLoaded(read(new StoreId(2), 10))).isFalse();
     }
 
     private void reachLevelFive() {

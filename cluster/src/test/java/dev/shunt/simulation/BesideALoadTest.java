@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.database.Database;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToCoordinator;
@@ -18,10 +19,12 @@ import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.testing.BrokenPromise;
+import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -69,9 +72,6 @@ class BesideALoadTest {
 
     /** Without them a node cannot commit the updates of a hot row together. Each runs alone, and all but one in an epoch conflict. */
     @Test
-    @ExpectedToFail(
-            value = "Updates of a hot row fail each other while a load of any table is unpublished",
-            withExceptions = BrokenPromise.class)
     void theLatestChangesOfAHotRowAreKnown() {
         Client.Reading basis = beginTheLoad();
         StoreId counters = basis.catalog().tables().get("counters").store().id();
@@ -81,7 +81,27 @@ class BesideALoadTest {
         var answer = rehearsal.await(
                 cluster.network.at(coordinator).call(coordinator, ToCoordinator.PENDING_ROWS, question));
 
-        promised(() -> assertThat(answer.changes()).isPresent());
+        assertThat(answer.changes()).isPresent();
+    }
+
+    @Test
+    void thoseOfARowOfTheLoadAreNotUntilItCanBeRead() {
+        Store.Table orders = beginTheLoad().catalog().tables().get("orders").store();
+        LongFunction<ToCoordinator.PendingChanges> ask = id -> rehearsal.await(cluster.network
+                .at(coordinator)
+                .call(
+                        coordinator,
+                        ToCoordinator.PENDING_ROWS,
+                        new ToCoordinator.FindRows(
+                                ToCoordinator.HashedKeys.of(
+                                        orders.id(),
+                                        List.of(EngineRig.delete(orders, id).key())),
+                                Optional.empty())));
+        while (ask.apply(1_000).changes().isEmpty()) {
+            assertThat(ask.apply(999).changes()).isPresent();
+            rehearsal.world.runFor(ofMillis(100));
+        }
+        assertThat(cluster.log.witness().hasUnpublishedLargeLoad()).isFalse();
     }
 
     private Client.Reading beginTheLoad() {

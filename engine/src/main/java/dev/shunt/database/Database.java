@@ -38,12 +38,15 @@ public interface Database {
         return findKeys(List.of(new TableKeys(table, keys)));
     }
 
+    /** For counted rows whose keys have just been found again: whether one may have been deleted meanwhile, and another put in its place. */
+    boolean mayHaveBeenReplaced(List<Write.KeyRead> counted);
+
     /** {@link RowLocks#lock} and then {@link #findKeys}, with one request for both. */
     FoundKeys lockAndFind(RowLocks locks, List<TableKeys> toLock, List<TableKeys> toFind);
 
     /**
      * The rows of these keys after every write acknowledged before this call, without waiting for an epoch. Empty if only a
-     * flushed snapshot can tell, as during a load.
+     * flushed snapshot can tell, as when a load may have one of the keys.
      *
      * @param inTurn whether to wait, for a second at most for each, until the other nodes that have so asked for this one key have
      *     committed it. That only spares them conflicts. This node's turn ends with its commit, or with {@link #endTurn}

@@ -72,6 +72,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
+    public boolean mayHaveBeenReplaced(List<Write.KeyRead> counted) {
+        requireWriter();
+        return database.mayHaveBeenReplaced(counted);
+    }
+
+    @Override
     public FoundKeys lockAndFind(RowLocks locks, List<TableKeys> toLock, List<TableKeys> toFind) {
         confirmWriter();
         return database.lockAndFind(locks, toLock, toFind);

@@ -88,6 +88,7 @@ public final class FakeDatabase implements Database {
     private Catalog catalog = Catalog.EMPTY;
     private Catalog recent;
     private Write lastWrite;
+    private long loadedAt;
     private int doubts;
     private volatile boolean reserved;
     private volatile List<SetAside> setAside = List.of();
@@ -166,6 +167,11 @@ public final class FakeDatabase implements Database {
     /** One whose tables have no twins. It has no rows, and ends when somebody waits for it. */
     public synchronized void beginLargeLoad(String table) {
         largeLoad = Optional.of(new LargeLoad(table, new CommitPoint(position++), committed));
+    }
+
+    /** One that may have any key, until it is published. It has no rows. */
+    public synchronized void commitALoad() {
+        loadedAt = ++position;
     }
 
     public synchronized boolean hasLargeLoad() {
@@ -252,6 +258,13 @@ public final class FakeDatabase implements Database {
     }
 
     @Override
+    public synchronized boolean mayHaveBeenReplaced(List<Write.KeyRead> counted) {
+        return counted.stream()
+                .anyMatch(row -> deletedAt.getOrDefault(new Key(row.table(), ByteBuffer.wrap(row.key())), 0L)
+                        > row.readAt().position());
+    }
+
+    @Override
     public FoundKeys lockAndFind(RowLocks locks, List<TableKeys> toLock, List<TableKeys> toFind) {
         locks.lock(toLock);
         return findKeys(toFind);
@@ -264,7 +277,7 @@ public final class FakeDatabase implements Database {
     }
 
     private synchronized Optional<LatestRows> latestRows(TableKeys keys) {
-        if (largeLoad.isPresent()) {
+        if (largeLoad.isPresent() || loadedAt > publishedPosition) {
             return Optional.empty();
         }
         List<RowChange> changes = keysOf(keys)
@@ -369,9 +382,7 @@ public final class FakeDatabase implements Database {
                 return new Outcome.Conflict();
             }
         }
-        if (write.counts().rows().stream()
-                .anyMatch(row -> deletedAt.getOrDefault(new Key(row.table(), ByteBuffer.wrap(row.key())), 0L)
-                        > row.readAt().position())) {
+        if (mayHaveBeenReplaced(write.counts().rows())) {
             return new Outcome.Conflict();
         }
         if (!write.counts().rows().isEmpty() && doubts-- > 0) {

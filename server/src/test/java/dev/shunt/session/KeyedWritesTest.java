@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -122,6 +123,17 @@ class KeyedWritesTest {
                 .containsExactlyInAnyOrderElementsOf(
                         IntStream.rangeClosed(1, 20).boxed().toList());
         assertThat(database.commits() - before).isLessThan(20);
+    }
+
+    @Test
+    void theyStillDoBehindALoadThatMayHaveTheRow() throws SQLException {
+        List<CompletableFuture<String>> answers = queue(Collections.nCopies(20, INCREMENT));
+        database.commitALoad();
+        var tries = new AtomicInteger();
+        database.beforeCommit(tries::incrementAndGet);
+        release.complete(null);
+        assertThat(answers).map(CompletableFuture::join).doesNotHaveDuplicates().contains("20");
+        assertThat(tries).hasValueLessThan(20);
     }
 
     @Test

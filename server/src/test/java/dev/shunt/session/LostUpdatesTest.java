@@ -9,6 +9,7 @@ import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.testing.Postgres;
+import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
@@ -19,6 +20,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.postgresql.PGConnection;
 
 /** A commit depends on what its statements did not find, and on the point at which they really read. */
 class LostUpdatesTest {
@@ -61,6 +64,22 @@ class LostUpdatesTest {
         execute(first, "INSERT INTO item (id, qty) VALUES (7, 1)");
 
         assertConflict("COMMIT");
+        assertThat(Postgres.query(second, "SELECT qty FROM item WHERE id = 7")).containsExactly(List.of("5"));
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {7, 8})
+    void norByACopyWhichConflictsWithNoOtherRow(int copied) throws Exception {
+        execute(first, "BEGIN; UPDATE item SET qty = qty + 1 WHERE id = 7");
+        execute(second, "INSERT INTO item (id, qty) VALUES (7, 5)");
+        first.unwrap(PGConnection.class)
+                .getCopyAPI()
+                .copyIn("COPY item (id, qty) FROM STDIN", new StringReader(copied + "\t1\n"));
+        if (copied == 7) {
+            assertConflict("COMMIT");
+        } else {
+            execute(first, "COMMIT");
+        }
         assertThat(Postgres.query(second, "SELECT qty FROM item WHERE id = 7")).containsExactly(List.of("5"));
     }
 

@@ -196,6 +196,21 @@ class OverlappingDeletesTest {
         assertThat(outcome(one, "COMMIT").equals("40001")).isEqualTo(rivalTakesACountedRow);
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void aRowThatIsReplacedInOneTransactionStaysHoweverManyWereCounted(int replaced) throws SQLException {
+        String many = IntStream.range(10, 80_000).mapToObj(Integer::toString).collect(Collectors.joining(","));
+        execute(one, "INSERT INTO item (id) VALUES (" + many.replace(",", "),(") + ")");
+        execute(one, "BEGIN");
+        assertThat(delete(one, many)).isEqualTo(79_990);
+        assertThat(delete(one, "1")).isOne();
+        execute(two, "DELETE FROM item WHERE id = %d; INSERT INTO item (id) VALUES (%d)".formatted(replaced, replaced));
+        assertThat(outcome(one, "COMMIT").equals("40001")).isEqualTo(replaced == 1);
+        execute(two, "FLUSH");
+        assertThat(rows(two, "SELECT count(*) FROM item WHERE id = " + replaced))
+                .isEqualTo("1");
+    }
+
     @Test
     void itStillDoesNotConflictWithAWriteThatLeavesTheRowThere() throws SQLException {
         execute(one, "BEGIN; DELETE FROM item WHERE id IN (1, 2, 9); INSERT INTO item (id, qty) VALUES (2, 1)");

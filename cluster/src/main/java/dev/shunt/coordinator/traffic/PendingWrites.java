@@ -10,6 +10,7 @@ import dev.shunt.ledger.LoadLocks;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Interim;
+import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
@@ -65,7 +66,13 @@ public final class PendingWrites {
     }
 
     public CompletableFuture<PendingChanges> findRows(HashedKeys keys) {
-        return ask(PendingWrites::rethrow, (frontier, locks, _) -> rows(keys, frontier.orElseThrow(), locks));
+        return ask(PendingWrites::rethrow, (frontier, _, _) -> rows(keys, frontier.orElseThrow()));
+    }
+
+    public CompletableFuture<Boolean> mayHaveBeenReplaced(KeysRead counted) {
+        return ask(
+                PendingWrites::noneIfEpochsHaveStopped,
+                (_, _, _) -> term.ledger().mayHaveBeenReplaced(counted));
     }
 
     /** While nobody asks, the index must not keep in memory what the ledger has let go. */
@@ -206,11 +213,18 @@ public final class PendingWrites {
         return keys.build();
     }
 
-    private PendingChanges rows(HashedKeys keys, Frontier frontier, Optional<LoadLocks> locks) {
+    /** The index has no rows of loads, and twins have none of the large one's. */
+    private boolean mayBeInALoad(HashedKeys keys, Frontier frontier) {
+        return locked.among(keys.bounds(), keys.hashes()).length > 0
+                || ((frontier.interim().isPresent() || !index.loads().isEmpty())
+                        && term.ledger()
+                                .mayHaveBeenLoaded(
+                                        keys.readAt(frontier.publication().point())));
+    }
+
+    private PendingChanges rows(HashedKeys keys, Frontier frontier) {
         var unknown = new PendingChanges(frontier, Optional.empty(), index.end());
-        if (locks.isPresent()
-                || frontier.interim().isPresent()
-                || !index.loads().isEmpty()) {
+        if (mayBeInALoad(keys, frontier)) {
             return unknown;
         }
         var rows = new ChangeBlock.Builder();

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
 import dev.shunt.session.syntax.Command;
 import dev.shunt.session.syntax.CopyFormat;
 import dev.shunt.session.transaction.Transaction;
@@ -91,9 +92,17 @@ public final class CopyLoader {
                         ? null
                         : fitted(values[i], targets[i].column().type());
             }
-            transaction.write(encoder.upsert(row));
+            writeRow(encoder, transaction);
         }
         return rows;
+    }
+
+    private void writeRow(RowEncoder encoder, Transaction transaction) {
+        RowChange change = encoder.upsert(row);
+        if (!encoder.makesUpKeyOf(row)) {
+            transaction.guardAgainstMissedRow(change);
+        }
+        transaction.write(change);
     }
 
     /** Gives the number of rows. */
@@ -114,7 +123,7 @@ public final class CopyLoader {
                     if (restore) {
                         transaction.restore(encoder.restored(row));
                     } else {
-                        transaction.write(encoder.upsert(row));
+                        writeRow(encoder, transaction);
                     }
                     rows++;
                 } else if (format.matchesHeader()) {

@@ -178,7 +178,10 @@ final class CountedRows {
                     locks.orElseThrow().lockTable(counts.table().id());
                     return true;
                 })
-                && counts.recount(keys -> findAll(counts.table(), keys));
+                && counts.recount(rows -> findAll(
+                                counts.table(),
+                                rows.stream().map(Write.KeyRead::key).toList())
+                        .filter(_ -> !cancellation.interruptibly(() -> database.mayHaveBeenReplaced(rows))));
     }
 
     /** A point at which they all have rows, unless one has none. */

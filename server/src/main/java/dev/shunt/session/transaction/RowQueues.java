@@ -30,6 +30,8 @@ public final class RowQueues {
     /** After this no more statements join a round, as the earlier ones are waiting. */
     private static final Duration LONGEST_ROUND = Duration.ofMillis(10);
 
+    private static final int MOST_WAITS_FOR_LOADS = 3;
+
     /** {@code result} counts only if the commit was not refused. */
     public record Ended<T>(Optional<SqlException> refusal, T result) {}
 
@@ -127,11 +129,21 @@ public final class RowQueues {
         }
     }
 
-    /** If the row cannot be read in this way, the others are not made to find that out one after another. */
+    /**
+     * A load that may have the row must be computed first, and the queue stays meanwhile. If the row still cannot be read in
+     * this way, the others are not made to find that out one after another.
+     */
     private Optional<KeyedSnapshot> read(Row row, NamedRows keyed, Transaction transaction) {
         Optional<KeyedSnapshot> found = Optional.empty();
         try {
             found = transaction.snapshotOf(keyed, true);
+            for (int waits = 0; found.isEmpty() && waits < MOST_WAITS_FOR_LOADS; waits++) {
+                transaction.database().endTurn(keyed.encoded());
+                if (!transaction.flush(Snapshot::catalog).equals(keyed.catalog())) {
+                    break;
+                }
+                found = transaction.snapshotOf(keyed, true);
+            }
             return found;
         } finally {
             if (found.isEmpty()) {

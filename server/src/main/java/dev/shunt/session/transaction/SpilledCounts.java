@@ -2,6 +2,7 @@ package dev.shunt.session.transaction;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.ScratchMap;
+import dev.shunt.database.Write;
 import dev.shunt.dataflow.Store;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -14,7 +15,7 @@ import java.util.function.Function;
 final class SpilledCounts {
     private static final int BYTES_AT_ONCE = 1 << 20;
 
-    /** By their numbers, each as its place and its key. */
+    /** By their numbers, each as its place, its point and its key. */
     private final ScratchMap entries;
 
     private final Store.Table table;
@@ -39,8 +40,9 @@ final class SpilledCounts {
     void add(CountedRows.Count count) {
         entries.put(
                 numbered(size),
-                ByteBuffer.allocate(Long.BYTES + count.key().length)
+                ByteBuffer.allocate(2 * Long.BYTES + count.key().length)
                         .putLong(count.place())
+                        .putLong(count.at().position())
                         .put(count.key())
                         .array());
         size++;
@@ -57,17 +59,20 @@ final class SpilledCounts {
         return size > 0;
     }
 
-    /** {@code findAll} gives a point at which some keys all have rows. False if it finds none. */
-    boolean recount(Function<List<byte[]>, Optional<CommitPoint>> findAll) {
+    /** {@code confirm} gives a point up to which some rows have all stayed. False if it finds none. */
+    boolean recount(Function<List<Write.KeyRead>, Optional<CommitPoint>> confirm) {
+        CommitPoint confirmedAt = countedAt;
         for (long next = 0; next < size; ) {
             boolean first = next == 0;
-            var keys = new ArrayList<byte[]>();
+            var rows = new ArrayList<Write.KeyRead>();
             for (int bytes = 0; bytes < BYTES_AT_ONCE && next < size; next++) {
                 byte[] entry = entries.get(numbered(next));
-                keys.add(Arrays.copyOfRange(entry, Long.BYTES, entry.length));
+                long at = Math.max(ByteBuffer.wrap(entry).getLong(Long.BYTES), confirmedAt.position());
+                rows.add(new Write.KeyRead(
+                        table.id(), Arrays.copyOfRange(entry, 2 * Long.BYTES, entry.length), new CommitPoint(at)));
                 bytes += entry.length;
             }
-            Optional<CommitPoint> point = findAll.apply(keys);
+            Optional<CommitPoint> point = confirm.apply(rows);
             if (point.isEmpty()) {
                 return false;
             }

@@ -51,12 +51,17 @@ public final class RowEncoder {
 
     /** A row of a table without a declared key is a new one, and gets an id here, unless it brings its own. */
     Object[] identified(Object[] given) {
-        if (!hasRowId || given[given.length - 1] != null) {
+        if (!makesUpKeyOf(given)) {
             return given;
         }
         Object[] row = given.clone();
         row[row.length - 1] = newRowId();
         return row;
+    }
+
+    /** Whether the row gets a new row id, and so can replace no other. */
+    public boolean makesUpKeyOf(Object[] given) {
+        return hasRowId && given[given.length - 1] == null;
     }
 
     /** A caller that uses the row's key in any other way must have it {@link #identified} first. */
