@@ -9,9 +9,10 @@ with a `connector` kept 500 records for each partition, and up to 10,000 whole r
 
 **Fix.** Kafka's consumer inflates only the records that a poll returns. `Polls` asks for 16 at a time until it has 4 MB, and all three readers use it. The partitions
 of a Debezium source share 16 MB. An insertion that waits for its check keeps only its key and its place.
+Sixteen records of 20 MB still ended a node, so `MeteredDeserializer` now ends a poll at 4 MB too.
 
 **Test.** `CompressedTopicIT`.
 
 **Cost.** More calls of `poll`; the rate was not measured. `max.poll.records` in a `properties-file` is ignored.
 
-**Left.** Sixteen records must fit in the heap together. Producers send at most 1 MB in a record unless they are set to send more.
+**Left.** One record must fit in the heap, as the consumer inflates it before anything can look at it. Producers send at most 1 MB in a record unless they are set to send more.

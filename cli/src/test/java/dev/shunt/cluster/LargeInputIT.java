@@ -22,7 +22,6 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
-import org.junit.jupiter.api.Disabled;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -70,7 +69,6 @@ class LargeInputIT {
     }
 
     @Test
-    @Disabled("The node dies in some runs only, so this cannot be marked as expected to fail. See the known issues")
     void soAreAllAtOnce() throws SQLException {
         assertSurvives(List.of(Input.values()));
     }

@@ -84,6 +84,8 @@ public final class Ledger implements LogApplier {
     /** The state after the last whole entry, for those who read it without the lock. */
     private volatile ClusterState settled = state;
 
+    private volatile long settledHeldBytes;
+
     private Chronicle chronicle = Chronicle.EMPTY;
     private SetAsides setAside = SetAsides.NONE;
     private Optional<Step.AdoptSemantics> semantics = Optional.empty();
@@ -396,6 +398,11 @@ public final class Ledger implements LogApplier {
         return transactions.backlog().rowsAfter(point);
     }
 
+    /** {@link #heldBytes} after the last whole entry. It takes no lock. */
+    public long recentlyHeldBytes() {
+        return settledHeldBytes;
+    }
+
     /** The memory that writes take on every voter, or will once all their pieces have come. */
     public synchronized long heldBytes() {
         return transactions.backlog().bytes()
@@ -424,7 +431,7 @@ public final class Ledger implements LogApplier {
         Entry entry = Entry.decode(bytes, settled.journal());
         synchronized (this) {
             Verdict verdict = applyOrUndo(term, entry, Entry.plainLength(bytes));
-            settled = state;
+            settle();
             return Codec.encode(verdict);
         }
     }
@@ -735,7 +742,12 @@ public final class Ledger implements LogApplier {
     @Override
     public synchronized void restore(InputStream snapshot) throws IOException {
         restore(LedgerSnapshot.read(snapshot));
+        settle();
+    }
+
+    private void settle() {
         settled = state;
+        settledHeldBytes = heldBytes();
     }
 
     private void restore(Saved saved) {

@@ -219,6 +219,12 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
                 replicas.values().stream().anyMatch(Replica::awaitsSeal));
     }
 
+    /** Of the runs that are unsaved or pinned. It takes no lock. */
+    public long heapBytes() {
+        StateResources states = resources.states();
+        return states.unsavedBytes().get() + states.pinnedBytes().get();
+    }
+
     private long freeDiskBytes() {
         return folder.toFile().getUsableSpace();
     }

@@ -1,5 +1,7 @@
 package dev.shunt.transport;
 
+import dev.shunt.memory.MemoryPool;
+import dev.shunt.memory.NodeShare;
 import java.util.Comparator;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -14,8 +16,12 @@ final class SendBudget {
     private static final long MOST_FOR_ONE_PEER =
             Math.max(2L * Message.MAX_BODY_BYTES, Runtime.getRuntime().maxMemory() / 8);
 
-    static final SendBudget OF_THIS_HEAP = new SendBudget(
-            MOST_FOR_ONE_PEER, Math.max(MOST_FOR_ONE_PEER, Runtime.getRuntime().maxMemory() / 3));
+    static final SendBudget OF_THIS_HEAP =
+            new SendBudget(MOST_FOR_ONE_PEER, Math.max(MOST_FOR_ONE_PEER, NodeShare.SEND_QUEUES.limitBytes()));
+
+    static {
+        MemoryPool.OF_PROCESS.count(OF_THIS_HEAP.total::get);
+    }
 
     /** A shorter queue is never refused or given up for the sake of others. */
     private static final long LONG_BYTES = 1 << 20;

@@ -9,6 +9,7 @@ import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.estimate.sample.StoreUsage;
 import dev.shunt.loop.Futures;
+import dev.shunt.memory.NodeShare;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.storage.StorageException;
 import dev.shunt.topology.ShardId;
@@ -74,7 +75,7 @@ final class SampleService {
     }
 
     private static WorkContext newWork() {
-        return WorkContext.ofNode(Runtime.getRuntime().maxMemory() / 8, Sizes.STANDARD)
+        return WorkContext.ofNode(NodeShare.SAMPLES.limitBytes(), Sizes.STANDARD)
                 .child("sampling such long rows", Long.MAX_VALUE);
     }
 

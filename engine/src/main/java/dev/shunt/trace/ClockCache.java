@@ -22,7 +22,7 @@ final class ClockCache {
     /** The hand is at the first. */
     private final ArrayDeque<Kept> ring = new ArrayDeque<>();
 
-    private long keptBytes;
+    private volatile long keptBytes;
     private long bytesToPass;
 
     /** A sweep drops the entries of owners that have been collected. */
@@ -62,6 +62,10 @@ final class ClockCache {
         this.mostBytes = mostBytes;
     }
 
+    long keptBytes() {
+        return keptBytes;
+    }
+
     <T> void offer(Slot<T> slot, T value, int bytes) {
         if (bytes < LEAST_COUNTED_BYTES) {
             slot.kept = value;
@@ -95,7 +99,7 @@ final class ClockCache {
         return true;
     }
 
-    private void pass(Kept entry) {
+    private synchronized void pass(Kept entry) {
         bytesToPass -= entry.bytes;
         Slot<?> slot = entry.get();
         if (slot != null && slot.used) {

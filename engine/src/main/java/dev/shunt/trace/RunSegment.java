@@ -1,10 +1,16 @@
 package dev.shunt.trace;
 
+import dev.shunt.memory.MemoryPool;
+import dev.shunt.memory.NodeShare;
+
 /** A few hundred neighbouring blocks of a run, with their filter and their {@link IndexPage}. Those two are on the heap only while a cache has room. */
 final class RunSegment {
-    private static final ClockCache PAGES = new ClockCache(Runtime.getRuntime().maxMemory() / 16);
-    private static final ClockCache FILTERS =
-            new ClockCache(Runtime.getRuntime().maxMemory() / 12);
+    private static final ClockCache PAGES = new ClockCache(NodeShare.INDEX_PAGES.limitBytes());
+    private static final ClockCache FILTERS = new ClockCache(NodeShare.FILTERS.limitBytes());
+
+    static {
+        MemoryPool.OF_PROCESS.count(() -> PAGES.keptBytes() + FILTERS.keptBytes());
+    }
 
     /** Reading this much of a filter costs about what one probe does. */
     private static final int BYTES_PER_MISS = 2 << 10;

@@ -2,12 +2,13 @@ package dev.shunt.node;
 
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.Write;
+import dev.shunt.memory.NodeShare;
 import dev.shunt.topology.ClusterShape;
 
 /**
  * Divides a node's one memory budget. After 256 MB for the JVM itself, the launcher gives the heap five eighths. The
  * rest is for the collector, for network buffers, and for the system's cache of the shards' files.
- * Each share of the heap is enforced by the part that uses it.
+ * This derives the limits of the node's own work from its {@link NodeShare}s.
  */
 record MemoryBudget(long heapBytes) {
     /** What an epoch holds for each written row, by the time it has passed through a deep graph. */
@@ -31,9 +32,8 @@ record MemoryBudget(long heapBytes) {
         return new MemoryBudget(Runtime.getRuntime().maxMemory());
     }
 
-    /** For the runs that no checkpoint has written yet, and those that only snapshots still have. */
     long shardHeapBytes() {
-        return heapBytes / 5;
+        return NodeShare.RUNS.limitBytes(heapBytes);
     }
 
     /** What epochs and backfills draw on. An epoch may pass its share by half, and all backfills together may take one more share. */
@@ -41,18 +41,16 @@ record MemoryBudget(long heapBytes) {
         return epochBytes() * 5 / 2;
     }
 
-    /** For the rows that backfills shuffle and sort. */
     long buildBytes() {
-        return heapBytes / 8;
+        return NodeShare.BACKFILLS.limitBytes(heapBytes);
     }
 
-    /** For the long values, and the rows of rankings and windows, that an epoch holds. */
     long epochBytes() {
-        return heapBytes / 3;
+        return NodeShare.EPOCH.limitBytes(heapBytes);
     }
 
     long logBytes() {
-        return heapBytes / 16;
+        return NodeShare.LOG.limitBytes(heapBytes);
     }
 
     /** Half the backlog, so that a largest write always finds room once a checkpoint has passed. */
@@ -76,6 +74,6 @@ record MemoryBudget(long heapBytes) {
     }
 
     private long backlogBytes() {
-        return Math.min(heapBytes / 8, 512 << 20);
+        return Math.min(NodeShare.BACKLOG.limitBytes(heapBytes), 512 << 20);
     }
 }

@@ -21,6 +21,7 @@ import dev.shunt.log.disk.LogDisk;
 import dev.shunt.loop.BurstPool;
 import dev.shunt.loop.ThreadLoop;
 import dev.shunt.loop.Urgency;
+import dev.shunt.memory.MemoryPool;
 import dev.shunt.pgwire.SqlServer;
 import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.replica.DiskReplicas;
@@ -106,11 +107,12 @@ public final class Node {
 
         var newestShape = new AtomicReference<>(shape);
         Trail trail = FileTrail.open(folder.path());
+        WorkContext work = WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD);
         var builds = new BuildResources(
                         Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
                         cores,
                         memory.buildBytes())
-                .drawingOn(WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD))
+                .drawingOn(work)
                 .within(NodeLimit.of(memory.epochBytes(), ThreadMeter.ofThisProcess())
                         .leaving(trail));
         FoundingDiscovery discovery = discover(settings, folder, founding);
@@ -146,6 +148,8 @@ public final class Node {
         worker.start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));
+        MemoryPool.OF_PROCESS.count(
+                () -> work.bytes() + replicas.heapBytes() + coordinator.ledger().recentlyHeldBytes());
         var log = new RatisLog(
                 folder.log(),
                 transport,

@@ -1,5 +1,6 @@
 package dev.shunt.pgwire;
 
+import dev.shunt.memory.MemoryPool;
 import dev.shunt.pgwire.format.Formats;
 import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.FatalException;
@@ -33,11 +34,13 @@ final class ClientConnection implements Client {
     private final Frontend frontend;
     private final Backend backend;
     private final Replies replies;
-    private final StatementMemory memory = new StatementMemory();
-    private final PreparedStatements statements = new PreparedStatements(memory);
+    private final StatementMemory memory;
+    private final PreparedStatements statements;
     private long warningsSent;
 
-    ClientConnection(Line line) {
+    ClientConnection(Line line, MemoryPool pool) {
+        this.memory = new StatementMemory(pool);
+        this.statements = new PreparedStatements(memory);
         this.line = line;
         this.frontend = line.frontend();
         this.backend = line.backend();
@@ -48,6 +51,7 @@ final class ClientConnection implements Client {
         try (memory;
                 Session session = sessions.open(this, guest.login(), guest.settings())) {
             replies.welcome(session, admission.apply(session));
+            frontend.room().overdrawWhile(session::isOverdrawn);
             converse(session);
         }
     }
@@ -66,6 +70,11 @@ final class ClientConnection implements Client {
     @Override
     public boolean hasGone() {
         return line.isHungUp();
+    }
+
+    @Override
+    public boolean tryBorrow(long bytes) {
+        return frontend.room().tryBorrow(bytes);
     }
 
     @Override
@@ -163,7 +172,7 @@ final class ClientConnection implements Client {
     private void simpleQuery(Session session, ExtendedProtocol extended, String script) {
         session.countDeletions();
         extended.closeUnnamed();
-        var waiting = new ArrayDeque<>(Prepared.parse(script, List.of(), memory::reserve));
+        var waiting = new ArrayDeque<>(Prepared.parse(script, List.of(), memory::reserve, session::makeRoomToBind));
         // The first is parsed before anything has run in any case.
         waiting.stream().skip(1).forEach(session::checkSyntax);
         while (!waiting.isEmpty()) {

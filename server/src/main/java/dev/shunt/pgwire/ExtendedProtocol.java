@@ -58,14 +58,20 @@ final class ExtendedProtocol {
             // It would outlast the failure of an earlier DELETE, after which the client takes it to have been skipped.
             session.countDeletions();
         }
-        List<Prepared> parsed =
-                Prepared.parse(sql, declared.stream().map(WireType::type).toList(), memory::reserve);
+        List<Prepared> parsed = Prepared.parse(
+                sql, declared.stream().map(WireType::type).toList(), memory::reserve, session::makeRoomToBind);
         if (parsed.size() > 1) {
             throw new SqlException(SqlState.SYNTAX_ERROR, "cannot insert multiple commands into a prepared statement");
         }
         Prepared statement = parsed.getFirst();
         session.check(statement);
         statements.add(name, statement, new StatementParameters(session, statement, declared));
+        try {
+            makeRoomToWrite(statement, 0);
+        } catch (SqlException refusal) {
+            statements.removeIfPresent(name);
+            throw refusal;
+        }
         backend.begin('1').end();
     }
 
@@ -75,7 +81,7 @@ final class ExtendedProtocol {
         long parameterBytes = heapPerBoundByte(entry.statement()) * message.length();
         boolean isWrite = entry.statement().isWrite();
         if (isWrite) {
-            session.makeRoomToWrite(entry.statement(), parameterBytes);
+            makeRoomToWrite(entry.statement(), parameterBytes);
         } else {
             memory.reserve(parameterBytes);
         }
@@ -105,6 +111,13 @@ final class ExtendedProtocol {
                     parameterBytes + entry.bytes() + entry.statement().bindingBytes());
         }
         backend.begin('2').end();
+    }
+
+    /** The client may fall silent before its Sync, so the transaction covers what no cache had room for. */
+    private void makeRoomToWrite(Prepared statement, long parameterBytes) {
+        if (statement.isWrite()) {
+            session.makeRoomToWrite(statement, parameterBytes + statements.uncachedBytes());
+        }
     }
 
     /** A portal keeps its statement alive, also once that has been closed. */
@@ -147,7 +160,11 @@ final class ExtendedProtocol {
     /** As {@link Portal#execute}. It is admitted as a FETCH would be. */
     private boolean executeCursor(String name, int rowLimit) {
         session.resume(
-                Prepared.parse("FETCH \"" + name.replace("\"", "\"\"") + '"', List.of(), memory::reserve)
+                Prepared.parse(
+                                "FETCH \"" + name.replace("\"", "\"\"") + '"',
+                                List.of(),
+                                memory::reserve,
+                                session::makeRoomToBind)
                         .getFirst(),
                 true);
         Result.Rows rows = session.cursors().rowsOf(name);

@@ -1,17 +1,18 @@
 package dev.shunt.pgwire;
 
+import dev.shunt.memory.MemoryAccount;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.IdentityHashMap;
 
 /** What one connection keeps of its writes, within one share of the heap. */
 final class KeptWrites {
-    private final HeapShare.Account account;
+    private final MemoryAccount account;
     private final IdentityHashMap<Object, Long> bytesByHolder = new IdentityHashMap<>();
     private long keptBytes;
 
-    KeptWrites(HeapShare share) {
-        account = share.open();
+    KeptWrites(MemoryAccount account) {
+        this.account = account;
     }
 
     void keep(Object holder, long bytes) {
@@ -48,7 +49,7 @@ final class KeptWrites {
     }
 
     private boolean resize(long bytes) {
-        boolean fits = account.resize(HeapShare.beyondFree(bytes));
+        boolean fits = account.tryResize(bytes);
         keptBytes = fits ? bytes : keptBytes;
         return fits;
     }

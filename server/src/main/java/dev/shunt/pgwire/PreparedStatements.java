@@ -14,8 +14,8 @@ final class PreparedStatements {
     private static final long MAX_CHARACTERS = 16 << 20;
     private static final long BYTES_PER_PARAMETER = 16;
 
-    /** @param keepsBinding false for a write that is bound again for each use, as there was room only for its text */
-    record Entry(Prepared statement, StatementParameters parameters, long bytes, boolean keepsBinding) {}
+    /** @param uncachedBindingBytes 0, unless it is a write that is bound again for each use, as there was room only for its text */
+    record Entry(Prepared statement, StatementParameters parameters, long bytes, long uncachedBindingBytes) {}
 
     private final KeptWrites writes;
     private final KeptWrites spare;
@@ -27,7 +27,7 @@ final class PreparedStatements {
     private boolean unnamedGivenUp;
 
     /** The write in use, if its binding is not to be kept. Else null. */
-    private Prepared uncharged;
+    private Entry uncharged;
 
     PreparedStatements(StatementMemory memory) {
         writes = memory.writes();
@@ -50,8 +50,9 @@ final class PreparedStatements {
         if (statement.isWrite() && !name.isEmpty()) {
             writes.keep(statement, bytes);
         }
-        boolean keepsBinding = !statement.isWrite() || spare.tryKeep(parameters, statement.bindingBytes());
-        byName.put(name, used(new Entry(statement, parameters, bytes, keepsBinding)));
+        long bindingBytes = statement.isWrite() ? statement.bindingBytes() : 0;
+        boolean keepsBinding = bindingBytes == 0 || spare.tryKeep(parameters, bindingBytes);
+        byName.put(name, used(new Entry(statement, parameters, bytes, keepsBinding ? 0 : bindingBytes)));
         keptBytes += statement.isWrite() ? 0 : bytes;
         characters += statement.length();
     }
@@ -59,11 +60,21 @@ final class PreparedStatements {
     /** Until here, an unnamed write was covered by its transaction's memory. Most clients never use it again. */
     void batchEnded() {
         forgetUnchargedBinding();
-        Entry unnamed = byName.get("");
-        if (unnamed != null && unnamed.statement().isWrite() && !spare.tryKeep(unnamed.statement(), unnamed.bytes())) {
+        if (!cachesUnnamed()) {
             removeIfPresent("");
             unnamedGivenUp = true;
         }
+    }
+
+    /** What writes hold until their batch ends, and no cache has room for. */
+    long uncachedBytes() {
+        return (uncharged == null ? 0 : uncharged.uncachedBindingBytes())
+                + (cachesUnnamed() ? 0 : byName.get("").bytes());
+    }
+
+    private boolean cachesUnnamed() {
+        Entry unnamed = byName.get("");
+        return unnamed == null || !unnamed.statement().isWrite() || spare.tryKeep(unnamed.statement(), unnamed.bytes());
     }
 
     /** Without the writes. */
@@ -80,16 +91,16 @@ final class PreparedStatements {
     }
 
     private Entry used(Entry entry) {
-        if (!entry.statement().equals(uncharged)) {
+        if (!entry.equals(uncharged)) {
             forgetUnchargedBinding();
-            uncharged = entry.keepsBinding() ? null : entry.statement();
+            uncharged = entry.uncachedBindingBytes() == 0 ? null : entry;
         }
         return entry;
     }
 
     private void forgetUnchargedBinding() {
         if (uncharged != null) {
-            uncharged.forgetBinding();
+            uncharged.statement().forgetBinding();
             uncharged = null;
         }
     }

@@ -22,7 +22,7 @@ public final class SqlServer implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(SqlServer.class);
     private static final int FEWEST_BY_DEFAULT = 500;
     private static final int MOST_BY_DEFAULT = 5_000;
-    /** Its buffers, and the messages and statements that are too small to be counted. */
+    /** The buffers of so many take about a fifth of the heap, which the pool sets aside for them. */
     private static final long HEAP_PER_CONNECTION = 512 << 10;
     /** As many again may be logging in, and half of the files are left to the rest of the node. */
     private static final int FILES_PER_CONNECTION = 4;

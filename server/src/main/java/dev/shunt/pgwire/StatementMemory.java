@@ -1,5 +1,8 @@
 package dev.shunt.pgwire;
 
+import dev.shunt.memory.ClientShare;
+import dev.shunt.memory.MemoryAccount;
+import dev.shunt.memory.MemoryPool;
 import dev.shunt.pgwire.message.FatalException;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -9,19 +12,19 @@ import dev.shunt.value.SqlState;
  * it keeps from one message to the next. A little of each is free, so that small statements always run.
  */
 final class StatementMemory implements AutoCloseable {
-    private static final HeapShare SHARE = new HeapShare(Runtime.getRuntime().maxMemory() / 8);
-
+    private final MemoryAccount account;
     /** Apart from the above, so that readers cannot crowd ingest out. */
-    private static final HeapShare OF_WRITES =
-            new HeapShare(Runtime.getRuntime().maxMemory() / 8);
+    private final KeptWrites writes;
 
-    private static final HeapShare SPARE = new HeapShare(Runtime.getRuntime().maxMemory() / 16);
-
-    private final HeapShare.Account account = SHARE.open();
-    private final KeptWrites writes = new KeptWrites(OF_WRITES);
-    private final KeptWrites spare = new KeptWrites(SPARE);
+    private final KeptWrites spare;
     private long keptBytes;
     private long messageBytes;
+
+    StatementMemory(MemoryPool pool) {
+        account = pool.open(ClientShare.STATEMENTS);
+        writes = new KeptWrites(pool.open(ClientShare.PREPARED_WRITES));
+        spare = new KeptWrites(pool.open(ClientShare.CACHED_WRITES));
+    }
 
     KeptWrites writes() {
         return writes;
@@ -58,12 +61,13 @@ final class StatementMemory implements AutoCloseable {
         messageEnded(0);
     }
 
+    /** A connection that has filled the share can still run DEALLOCATE. */
     private boolean draw() {
-        return account.resize(HeapShare.beyondFree(keptBytes) + HeapShare.beyondFree(messageBytes));
+        return account.tryResize(keptBytes + Math.max(0, messageBytes - MemoryAccount.FREE_BYTES));
     }
 
-    private static String refusal(String purpose) {
-        return "out of memory for %s: the statements on this node may hold %d MB between them"
-                .formatted(purpose, SHARE.limitBytes() >> 20);
+    private String refusal(String purpose) {
+        return "out of memory for %s: the statements on this node may hold %d MB between them, and less while other work fills its memory"
+                .formatted(purpose, account.limitBytes() >> 20);
     }
 }

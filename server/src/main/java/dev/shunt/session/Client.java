@@ -19,6 +19,11 @@ public interface Client {
         return false;
     }
 
+    /** Takes memory until the current message has been handled, if that needs no waiting. */
+    default boolean tryBorrow(long bytes) {
+        return false;
+    }
+
     /** Grows whenever anything is sent to it, or it is given a warning. */
     long timesTold();
 

@@ -407,10 +407,24 @@ final class DataStatements {
         transaction.makeRoom(bytes);
     }
 
+    boolean isOverdrawn() {
+        return transaction.isOverdrawn();
+    }
+
+    /** Ordinary writes find room beside their message, and so do not wait behind bulk loads. */
+    void makeRoomToBind(long bytes) {
+        if (bytes > (long) BOUND_BYTES_PER_CHARACTER * LARGE_STATEMENT_CHARACTERS || !client.tryBorrow(bytes)) {
+            transaction.makeRoom(bytes);
+        }
+    }
+
+    /** The statements of a short text are all bound ahead. */
     private void makeRoomToBind(Prepared statement) {
-        if (statement.sql().length() > LARGE_STATEMENT_CHARACTERS) {
-            transaction.makeRoom(
-                    (long) BOUND_BYTES_PER_CHARACTER * statement.sql().length());
+        if (statement.isWrite() || statement.sql().length() > LARGE_STATEMENT_CHARACTERS) {
+            makeRoomToBind((long) BOUND_BYTES_PER_CHARACTER
+                    * (statement.length() <= LARGE_STATEMENT_CHARACTERS
+                            ? statement.length()
+                            : statement.sql().length()));
         }
     }
 

@@ -3,6 +3,7 @@ package dev.shunt.session;
 import dev.shunt.algebra.Field;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.expression.Typing;
+import dev.shunt.memory.HeapSizes;
 import dev.shunt.query.KeptPlan;
 import dev.shunt.session.access.Access;
 import dev.shunt.session.bind.Binder;
@@ -32,7 +33,9 @@ public final class Prepared {
     /** For its syntax tree, its bound form and its plan. */
     private static final long BYTES_PER_TOKEN = 200;
 
-    private static final char LAST_OF_ONE_BYTE = 0xFF;
+    /** Its plan is not kept. */
+    private static final long BYTES_PER_TOKEN_OF_A_WRITE = 100;
+
     private static final long BYTES_PER_CHARACTER = 8;
     private static final long BYTES_PER_STATEMENT = 512;
 
@@ -42,6 +45,7 @@ public final class Prepared {
     private final Command command;
     private final long parsedBytes;
     private final LongConsumer reserve;
+    private final LongConsumer makeRoom;
     private final Span text;
     /** Present for a query that needs the system tables: what is bound in its place, if it cannot be bound itself. */
     private final Optional<SystemQuery> systemQuery;
@@ -68,7 +72,14 @@ public final class Prepared {
     /** The columns that the client has been told of, and may rely on from then on. */
     private List<Field> promisedFields;
 
-    private Prepared(Command command, Span text, List<Type> parameterTypes, long parsedBytes, LongConsumer reserve) {
+    private Prepared(
+            Command command,
+            Span text,
+            List<Type> parameterTypes,
+            long parsedBytes,
+            LongConsumer reserve,
+            LongConsumer makeRoom) {
+        this.makeRoom = makeRoom;
         this.reserve = reserve;
         this.parsedBytes = parsedBytes;
         this.text = text;
@@ -83,17 +94,19 @@ public final class Prepared {
     /**
      * The statements in a text, in order; never none. Parameters that are UNKNOWN have their types inferred. Before each is
      * parsed, and whenever a query is bound, {@code reserve} is told how many bytes it needs, and may throw.
+     * Whenever a write is bound, {@code makeRoom} is told the most that it needs at once, and may also wait.
      */
-    public static List<Prepared> parse(String script, List<Type> parameterTypes, LongConsumer reserve) {
+    public static List<Prepared> parse(
+            String script, List<Type> parameterTypes, LongConsumer reserve, LongConsumer makeRoom) {
         var statements = new ArrayList<Prepared>();
         Span.of(script).forEachStatement(sql -> {
             long bytes = BYTES_PER_STATEMENT
                     + (isPlainWrite(sql) ? 0 : BYTES_PER_CHARACTER * sql.length() + BYTES_PER_TOKEN * sql.tokenCount());
             reserve.accept(bytes);
-            statements.add(new Prepared(CommandParser.parse(sql), sql, parameterTypes, bytes, reserve));
+            statements.add(new Prepared(CommandParser.parse(sql), sql, parameterTypes, bytes, reserve, makeRoom));
         });
         return statements.isEmpty()
-                ? List.of(new Prepared(new Command.Empty(), Span.of(""), parameterTypes, 0, reserve))
+                ? List.of(new Prepared(new Command.Empty(), Span.of(""), parameterTypes, 0, reserve, makeRoom))
                 : statements;
     }
 
@@ -116,8 +129,7 @@ public final class Prepared {
     /** An estimate of what a connection holds by keeping it. */
     public long keptBytes() {
         if (isWrite()) {
-            return parsedBytes
-                    + (text.script().chars().allMatch(character -> character <= LAST_OF_ONE_BYTE) ? 1L : 2L) * length();
+            return parsedBytes + HeapSizes.ofText(text.script());
         }
         int columns =
                 bound instanceof BoundStatement.Query query ? query.fields().size() : 0;
@@ -175,6 +187,7 @@ public final class Prepared {
 
     /** Throws if it is a syntax error both as it is written and in the catalogs' dialect. */
     void checkSyntax() {
+        makeRoomToParse();
         Optional<LocatedException> error = StatementBinder.syntaxError(sql().text());
         if (error.isPresent()
                 && systemQuery
@@ -194,7 +207,10 @@ public final class Prepared {
         Typing typing = typingIn(settings.timeZone(), path);
         if (!catalog.equals(boundAgainst) || !typing.equals(boundIn) || !path.equals(boundBy)) {
             keep(
-                    bindBy((sql, schema) -> Binder.bind(sql, path.over(schema), typing, givenTypes), catalog),
+                    bindBy(
+                            (sql, schema) ->
+                                    Binder.bind(sql, path.over(schema), typing, givenTypes, this::makeRoomToParse),
+                            catalog),
                     catalog,
                     typing,
                     path);
@@ -219,8 +235,16 @@ public final class Prepared {
         return write.isPresent();
     }
 
+    private void makeRoomToParse() {
+        if (isWrite()) {
+            makeRoom.accept(BYTES_PER_TOKEN_OF_A_WRITE * sql().tokenCount());
+        }
+    }
+
     private void keep(BoundStatement statement, Catalog catalog, Typing typing, SearchPath path) {
-        if (!isWrite()) {
+        if (isWrite()) {
+            makeRoom.accept(new StatementSize(statement).longConstantBytes());
+        } else {
             constantBytes =
                     Math.max(0, new StatementSize(statement).longConstantBytes() - BYTES_PER_CHARACTER * text.length());
             reserve.accept(constantBytes);
@@ -269,6 +293,7 @@ public final class Prepared {
         if (!general.statement.needsValues()) {
             return general;
         }
+        makeRoomToParse();
         BoundStatement withValues = bindBy(
                 (sql, schema) ->
                         Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, general.parameters),

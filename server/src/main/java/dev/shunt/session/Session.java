@@ -123,6 +123,16 @@ public final class Session implements AutoCloseable {
         data.makeRoom(bytes);
     }
 
+    /** Waits until there is that much memory for a write's syntax tree and bound form. */
+    public void makeRoomToBind(long bytes) {
+        data.makeRoomToBind(bytes);
+    }
+
+    /** Whether other writers may be waiting for its transaction to end and free their memory. */
+    public boolean isOverdrawn() {
+        return data.isOverdrawn();
+    }
+
     /** Throws if an argument is no value of its parameter's type. */
     public void check(Prepared statement, Arguments arguments) {
         admit(statement);

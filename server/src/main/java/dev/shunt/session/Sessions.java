@@ -1,6 +1,7 @@
 package dev.shunt.session;
 
 import dev.shunt.database.Database;
+import dev.shunt.memory.MemoryPool;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.security.Login;
 import dev.shunt.session.access.Access;
@@ -17,9 +18,6 @@ public final class Sessions {
     /** How long FLUSH waits for views that are catching up. */
     public static final Duration FLUSH_PATIENCE = Duration.ofSeconds(30);
 
-    /** The part of the heap that uncommitted writes may fill before writers wait; at worst they take twice that. */
-    private static final int HEAP_SHARE_DIVISOR = 8;
-
     private static final Duration MEMORY_PATIENCE = Duration.ofSeconds(30);
 
     private final Database database;
@@ -28,8 +26,7 @@ public final class Sessions {
     private final Connections connections = new Connections();
     private final RowQueues rowQueues = new RowQueues();
     private final QueryRunner runner = new QueryRunner();
-    private final WriteMemory memory =
-            new WriteMemory(Runtime.getRuntime().maxMemory() / HEAP_SHARE_DIVISOR, MEMORY_PATIENCE);
+    private final WriteMemory memory = new WriteMemory(MemoryPool.OF_PROCESS, MEMORY_PATIENCE);
 
     public Sessions(Database database) {
         this.database = database;

@@ -2,6 +2,7 @@ package dev.shunt.session;
 
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Expression;
+import dev.shunt.memory.HeapSizes;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.value.LongValues;
 import java.util.Collections;
@@ -13,10 +14,12 @@ import java.util.Set;
 final class StatementSize {
     private static final long BYTES_PER_TERM = 48;
 
-    /** Each row of an INSERT names the same object for a column's default. */
+    /** Each row of an INSERT names the same object for a column's default, which takes only a reference. */
+    private final Set<Expression> defaults = Collections.newSetFromMap(new IdentityHashMap<>());
+
     private final Set<Object> weighed = Collections.newSetFromMap(new IdentityHashMap<>());
 
-    private long terms;
+    private long termBytes;
     private long longConstantBytes;
 
     StatementSize(BoundStatement statement) {
@@ -25,6 +28,7 @@ final class StatementSize {
             case BoundStatement.Update update -> add(update.rows(), update.returning());
             case BoundStatement.Delete delete -> add(delete.rows(), delete.returning());
             case BoundStatement.Insert insert -> {
+                insert.table().columns().forEach(column -> defaults.add(column.defaultValue()));
                 add(insert.rows(), insert.returning());
                 if (insert.onConflict() instanceof BoundStatement.OnConflict.DoUpdate update) {
                     update.newRow().forEach(this::add);
@@ -39,7 +43,7 @@ final class StatementSize {
     }
 
     long bytes() {
-        return BYTES_PER_TERM * terms + longConstantBytes;
+        return termBytes + longConstantBytes;
     }
 
     private void add(Relation rows, Optional<BoundStatement.Returning> returning) {
@@ -53,12 +57,13 @@ final class StatementSize {
     }
 
     private void add(Expression expression) {
-        terms++;
+        termBytes += defaults.contains(expression) ? Integer.BYTES : BYTES_PER_TERM;
         if (expression instanceof Expression.Call call) {
             call.arguments().forEach(this::add);
         } else if (expression instanceof Expression.Constant constant) {
             long bytes = LongValues.bytesOf(constant.value());
-            longConstantBytes += bytes > 0 && weighed.add(constant.value()) ? Character.BYTES * bytes : 0;
+            longConstantBytes +=
+                    bytes > 0 && weighed.add(constant.value()) ? HeapSizes.ofArray(Character.BYTES * bytes) : 0;
         }
     }
 }

@@ -60,6 +60,6 @@ final class ReadShare {
     /** A read of very wide rows holds more than it has taken here, which only the pool shows. */
     private boolean fits(long bytes) {
         long held = heldBytes.get();
-        return held == 0 || (held + bytes <= limitBytes && pool.usedBytes() <= pool.limitBytes() / 2);
+        return held == 0 || (held + bytes <= limitBytes && pool.usedBytes() <= pool.attainableBytes() / 2);
     }
 }

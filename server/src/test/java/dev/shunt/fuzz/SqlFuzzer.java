@@ -101,7 +101,7 @@ public final class SqlFuzzer implements Client {
         try (Session session =
                 new Sessions(new FakeDatabase(ServerRig.TABLES)).open(new SqlFuzzer(), new Login.Trusted(), settings)) {
             for (String script : List.of(ROWS, sql)) {
-                for (Prepared statement : Prepared.parse(script, List.of(), _ -> {})) {
+                for (Prepared statement : Prepared.parse(script, List.of(), _ -> {}, _ -> {})) {
                     drain(session.execute(statement, Arguments.none(), false));
                 }
                 session.endBatch();

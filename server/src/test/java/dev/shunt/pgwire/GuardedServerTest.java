@@ -6,7 +6,7 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.pgwire.message.FatalException;
+import dev.shunt.memory.MemoryPool;
 import dev.shunt.pgwire.message.Frontend;
 import dev.shunt.pgwire.message.MessageMemory;
 import dev.shunt.security.Role;
@@ -15,6 +15,7 @@ import dev.shunt.security.Users;
 import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.security.tls.CredentialsFolder;
+import dev.shunt.value.SqlException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -143,13 +144,15 @@ class GuardedServerTest {
 
     @Test
     void largeMessagesShareTheirRoomAndSmallOnesNeedNone() {
-        var memory = new MessageMemory(1 << 20, Duration.ZERO);
+        var memory = new MessageMemory(new MemoryPool(48 << 20), Duration.ZERO);
         Frontend first = sending(1 << 20, memory);
         first.read();
-        assertThatThrownBy(sending(1 << 20, memory)::read).isInstanceOf(FatalException.class);
-        assertThat(sending(100, memory).read().type()).isEqualTo('Q');
+        assertThatThrownBy(sending(1 << 20, memory).read()::readString)
+                .isInstanceOf(SqlException.class)
+                .hasMessageContaining("no room");
+        assertThat(sending(100, memory).read().length()).isEqualTo(100);
         first.release();
-        assertThat(sending(1 << 20, memory).read().type()).isEqualTo('Q');
+        assertThat(sending(1 << 20, memory).read().length()).isEqualTo(1 << 20);
     }
 
     private static Frontend sending(int bytes, MessageMemory memory) {

@@ -15,6 +15,11 @@ public interface Evaluator {
         return evaluator.evaluate(row);
     }
 
+    /** Whether it keeps its one value. It does not for a constant that is much larger than its text, such as {@code repeat('x', 9000)}. */
+    default boolean isFolded() {
+        return this instanceof Operands.Fixed;
+    }
+
     /** Whether a condition is TRUE, and not FALSE or NULL. */
     default boolean test(Object[] row) {
         return evaluate(row) instanceof Boolean truth && truth;

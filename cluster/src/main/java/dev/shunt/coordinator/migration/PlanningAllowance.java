@@ -3,6 +3,7 @@ package dev.shunt.coordinator.migration;
 import dev.shunt.admin.Backup;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.engine.guard.ThreadMeter;
+import dev.shunt.memory.NodeShare;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -28,7 +29,7 @@ import java.util.stream.Stream;
 /** What planning one request may take of the coordinator. */
 record PlanningAllowance(long bytes, ThreadMeter meter) {
     static final PlanningAllowance OF_THIS_PROCESS =
-            new PlanningAllowance(Runtime.getRuntime().maxMemory() / 4, ThreadMeter.ofThisProcess());
+            new PlanningAllowance(NodeShare.PLANNING.limitBytes(), ThreadMeter.ofThisProcess());
 
     /** For its syntax tree and its bound form. */
     private static final long BYTES_PER_TOKEN = 100;

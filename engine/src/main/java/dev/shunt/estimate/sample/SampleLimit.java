@@ -3,6 +3,7 @@ package dev.shunt.estimate.sample;
 import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.ThreadMeter;
+import dev.shunt.memory.NodeShare;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -12,8 +13,7 @@ import java.util.function.Supplier;
 /** An estimate runs the user's expressions on sampled rows, on the coordinator. This bounds what that may take. */
 public final class SampleLimit {
     private static final Duration TIME = Duration.ofSeconds(20);
-    private static final NodeLimit LIMIT =
-            NodeLimit.of(Runtime.getRuntime().maxMemory() / 8, ThreadMeter.ofThisProcess());
+    private static final NodeLimit LIMIT = NodeLimit.of(NodeShare.SAMPLES.limitBytes(), ThreadMeter.ofThisProcess());
 
     private SampleLimit() {}
 

@@ -1,5 +1,9 @@
 package dev.shunt.query.operator;
 
+import dev.shunt.memory.ClientShare;
+import dev.shunt.memory.HeapSizes;
+import dev.shunt.memory.MemoryPool;
+import dev.shunt.memory.Quota;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Jsonb;
 import dev.shunt.value.PaddedText;
@@ -9,13 +13,12 @@ import dev.shunt.value.StoredValues;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.Zone;
 import java.math.BigDecimal;
-import java.util.concurrent.atomic.AtomicLong;
 
 /** The heap that all running queries may fill between them. Sizes are estimates, on the high side. */
 public final class MemoryAllowance {
     /** The heap is the whole process's, so gateways and shards draw on one allowance. */
     public static final MemoryAllowance OF_PROCESS =
-            new MemoryAllowance(Runtime.getRuntime().maxMemory() / 5);
+            new MemoryAllowance(MemoryPool.OF_PROCESS.quota(ClientShare.QUERIES));
 
     /** Operators draw this much at a time, so that they seldom touch the shared counter. */
     private static final long STEP_BYTES = 32 * 1024;
@@ -24,20 +27,31 @@ public final class MemoryAllowance {
     private static final long ROW_OVERHEAD_BYTES = 104;
 
     private static final int COPIES_TO_SEND = 3;
+    /** A smaller row fits in the buffer that its connection has anyway. */
+    private static final long BUFFERED_ROW_BYTES = 16 << 10;
 
-    private final long limitBytes;
-    private final AtomicLong usedBytes = new AtomicLong();
+    private final Quota quota;
 
+    /** One that is apart from the node's pool. */
     public MemoryAllowance(long limitBytes) {
-        this.limitBytes = limitBytes;
+        this(Quota.apart(limitBytes));
+    }
+
+    private MemoryAllowance(Quota quota) {
+        this.quota = quota;
     }
 
     public long limitBytes() {
-        return limitBytes;
+        return quota.limitBytes();
     }
 
     public long usedBytes() {
-        return usedBytes.get();
+        return quota.usedBytes();
+    }
+
+    /** Less than the limit while other work fills the node's pool. */
+    public long attainableBytes() {
+        return quota.attainableBytes();
     }
 
     /** {@code purpose} completes the words "out of memory for". */
@@ -47,17 +61,16 @@ public final class MemoryAllowance {
 
     /** Safe from any thread. Throws if there is not that much left. */
     public void take(long bytes, String purpose) {
-        if (usedBytes.addAndGet(bytes) > limitBytes) {
-            usedBytes.addAndGet(-bytes);
+        if (!quota.tryTake(bytes)) {
             throw new SqlException(SqlState.OUT_OF_MEMORY, """
                 out of memory for %s: the queries on this node may hold %d MB between them. \
                 Filter more, add a LIMIT, or make the query a materialized view, which the whole cluster keeps.\
-                """.formatted(purpose, limitBytes >> 20));
+                """.formatted(purpose, attainableBytes() >> 20));
         }
     }
 
     public void giveBack(long bytes) {
-        usedBytes.addAndGet(-bytes);
+        quota.giveBack(bytes);
     }
 
     /** Call it before a row is encoded, which takes several times the room of its values. */
@@ -67,7 +80,7 @@ public final class MemoryAllowance {
 
     /** The same, for a row whose {@link #sizeOf size} is known. */
     public static void reserveToSend(long bytes) {
-        if (bytes >= 2 * STEP_BYTES) {
+        if (bytes >= BUFFERED_ROW_BYTES) {
             Supervision.reserve(COPIES_TO_SEND * bytes);
         }
     }
@@ -101,7 +114,7 @@ public final class MemoryAllowance {
         }
 
         void releaseAll() {
-            usedBytes.addAndGet(-drawnBytes);
+            giveBack(drawnBytes);
             drawnBytes = 0;
             heldBytes = 0;
         }
@@ -118,7 +131,7 @@ public final class MemoryAllowance {
     static long sizeOfValue(Object value) {
         return switch (value) {
             case null -> 8;
-            case String text -> 56 + 2L * text.length();
+            case String text -> 56 + HeapSizes.boundOfText(text);
             case BigDecimal number -> number.precision() <= 18 ? 48 : 112 + number.precision();
             case ArrayValue array ->
                 56

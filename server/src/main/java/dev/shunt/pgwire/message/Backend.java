@@ -21,8 +21,9 @@ import java.util.function.Supplier;
  * and never ended, because of an error, is dropped. A broken connection is an {@link UncheckedIOException}.
  */
 public final class Backend {
-    private static final int SEND_AT_BYTES = 32 << 10;
-    private static final int FIRST_CAPACITY = 2 * SEND_AT_BYTES;
+    private static final int SEND_AT_BYTES = 16 << 10;
+    private static final int KEPT_CAPACITY = 2 * SEND_AT_BYTES;
+    private static final int FIRST_CAPACITY = 1 << 10;
 
     private final OutputStream output;
     private ByteBuffer buffer = ByteBuffer.allocate(FIRST_CAPACITY);
@@ -140,7 +141,7 @@ public final class Backend {
         flushes += complete > 0 ? 1 : 0;
         closeGaps();
         write(buffer.array(), complete);
-        buffer = buffer.capacity() > FIRST_CAPACITY ? ByteBuffer.allocate(FIRST_CAPACITY) : buffer.clear();
+        buffer = buffer.capacity() > KEPT_CAPACITY ? ByteBuffer.allocate(KEPT_CAPACITY) : buffer.clear();
         complete = 0;
     }
 
@@ -168,9 +169,9 @@ public final class Backend {
     /** From any thread. The bytes are whole messages. */
     synchronized void write(byte[] bytes, int length) {
         try {
-            for (int sent = 0; sent < length; sent += FIRST_CAPACITY) {
+            for (int sent = 0; sent < length; sent += KEPT_CAPACITY) {
                 writingSinceNanos = OptionalLong.of(System.nanoTime());
-                output.write(bytes, sent, Math.min(FIRST_CAPACITY, length - sent));
+                output.write(bytes, sent, Math.min(KEPT_CAPACITY, length - sent));
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -181,7 +182,10 @@ public final class Backend {
 
     private ByteBuffer room(int bytes) {
         if (buffer.remaining() < bytes) {
-            buffer = ByteBuffer.allocate(2 * buffer.capacity() + bytes).put(buffer.flip());
+            int needed = buffer.position() + bytes;
+            int capacity =
+                    needed <= KEPT_CAPACITY ? Math.min(2 * needed, KEPT_CAPACITY) : 2 * buffer.capacity() + bytes;
+            buffer = ByteBuffer.allocate(capacity).put(buffer.flip());
         }
         return buffer;
     }

@@ -1,5 +1,6 @@
 package dev.shunt.pgwire.message;
 
+import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.io.BufferedInputStream;
 import java.io.DataInputStream;
@@ -16,20 +17,29 @@ public final class Frontend {
     private static final int MAX_GREETING_BYTES = 10_000;
     private static final int MAX_MESSAGE_BYTES = 64 << 20;
     private static final int MAX_LOOK_AHEAD_BYTES = 32 << 10;
+    /** The data of a COPY is one stream, so a long message of it is given out as several. */
+    private static final int COPY_PIECE_BYTES = 16 << 10;
+
+    private static final char COPY_DATA = 'd';
     private static final char UNTYPED = '\0';
 
     private final Socket socket;
     private final DataInputStream input;
-    private final MessageMemory memory;
-    private int held;
+    private final MessageMemory.Room room;
+    /** What is still to be read of the last CopyData. */
+    private int copyBytesLeft;
 
     /** Held while the socket is read, which {@link #lookAhead} does from another thread. */
     private final ReentrantLock reading = new ReentrantLock();
 
     public Frontend(Socket socket, MessageMemory memory) throws IOException {
         this.socket = socket;
-        this.memory = memory;
+        this.room = memory.open();
         this.input = new DataInputStream(new BufferedInputStream(socket.getInputStream()));
+    }
+
+    public MessageMemory.Room room() {
+        return room;
     }
 
     /** A connection's first message, which has no type. */
@@ -42,6 +52,7 @@ public final class Frontend {
         return read(true, MAX_GREETING_BYTES);
     }
 
+    /** One for which there is no room is skipped, and fails when its body is asked for. So the client hears why, and stays connected. */
     public FrontendMessage read() {
         return read(true, MAX_MESSAGE_BYTES);
     }
@@ -110,14 +121,16 @@ public final class Frontend {
 
     /** Gives back the room of the last message, as reading the next one does. */
     public void release() {
-        memory.giveBack(held);
-        held = 0;
+        room.release();
     }
 
     private FrontendMessage read(boolean typed, int maxBytes) {
         release();
         reading.lock();
         try {
+            if (copyBytesLeft > 0) {
+                return readCopyPiece();
+            }
             char type = typed ? (char) input.readUnsignedByte() : UNTYPED;
             int length = input.readInt() - Integer.BYTES;
             if (length < 0 || length > maxBytes) {
@@ -125,18 +138,37 @@ public final class Frontend {
                         SqlState.PROTOCOL_VIOLATION,
                         "a message of %d bytes is refused; the limit is %d".formatted(length, maxBytes));
             }
-            held = memory.take(length);
-            // This grows with what arrives, so a length alone allocates nothing.
-            byte[] body = input.readNBytes(length);
-            if (body.length < length) {
-                throw new EOFException();
+            if (type == COPY_DATA) {
+                copyBytesLeft = length;
+                return readCopyPiece();
             }
-            return new FrontendMessage(type, body);
+            try {
+                room.take(length);
+            } catch (SqlException refusal) {
+                input.skipNBytes(length);
+                return FrontendMessage.refused(type, refusal);
+            }
+            return new FrontendMessage(type, readBody(length));
         } catch (IOException e) {
             throw failure(e);
         } finally {
             reading.unlock();
         }
+    }
+
+    private FrontendMessage readCopyPiece() throws IOException {
+        int length = Math.min(copyBytesLeft, COPY_PIECE_BYTES);
+        copyBytesLeft -= length;
+        return new FrontendMessage(COPY_DATA, readBody(length));
+    }
+
+    /** It grows with what arrives, so a length alone allocates nothing. */
+    private byte[] readBody(int length) throws IOException {
+        byte[] body = input.readNBytes(length);
+        if (body.length < length) {
+            throw new EOFException();
+        }
+        return body;
     }
 
     private static RuntimeException failure(IOException cause) {

@@ -4,15 +4,27 @@ import dev.shunt.session.syntax.Text;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.nio.ByteBuffer;
+import java.util.Optional;
 
 /** One message from a client, whose body is read from front to back. */
 public final class FrontendMessage {
     private final char type;
     private final ByteBuffer body;
+    private final Optional<SqlException> refusal;
 
     FrontendMessage(char type, byte[] body) {
+        this(type, body, Optional.empty());
+    }
+
+    private FrontendMessage(char type, byte[] body, Optional<SqlException> refusal) {
         this.type = type;
         this.body = ByteBuffer.wrap(body);
+        this.refusal = refusal;
+    }
+
+    /** One whose body was skipped. To read any of it throws the refusal. */
+    static FrontendMessage refused(char type, SqlException refusal) {
+        return new FrontendMessage(type, new byte[0], Optional.of(refusal));
     }
 
     public char type() {
@@ -65,7 +77,7 @@ public final class FrontendMessage {
 
     private ByteBuffer require(int length) {
         if (length < 0 || length > body.remaining()) {
-            throw new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message format");
+            throw refusal.orElseGet(() -> new SqlException(SqlState.PROTOCOL_VIOLATION, "invalid message format"));
         }
         return body;
     }

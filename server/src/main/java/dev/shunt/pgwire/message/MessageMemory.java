@@ -1,41 +1,102 @@
 package dev.shunt.pgwire.message;
 
+import dev.shunt.memory.ClientShare;
+import dev.shunt.memory.HeapSizes;
+import dev.shunt.memory.MemoryAccount;
+import dev.shunt.memory.MemoryPool;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
-import java.util.concurrent.Semaphore;
+import java.util.List;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.BooleanSupplier;
 
-/** The room that a node's connections share for large messages. Small ones need none, so they never wait. */
+/** The room that a node's connections share for their messages. Large ones wait in a line of their own, and small ones in none. */
 public final class MessageMemory {
-    private static final int UNIT_BYTES = 256 << 10;
+    private static final int LARGE_LENGTH = 256 << 10;
+    private static final Duration POLL = Duration.ofMillis(1);
 
-    private final int capacity;
+    private final MemoryPool pool;
     private final Duration patience;
-    private final Semaphore units;
+    /** The holder of each is first in its line. */
+    private final ReentrantLock ordinaryLine = new ReentrantLock(true);
 
-    public MessageMemory(long bytes, Duration patience) {
-        this.capacity = (int) (bytes / UNIT_BYTES);
+    private final ReentrantLock largeLine = new ReentrantLock(true);
+
+    public MessageMemory(MemoryPool pool, Duration patience) {
+        this.pool = pool;
         this.patience = patience;
-        this.units = new Semaphore(capacity, true);
     }
 
-    /** Waits for room, and gives what must be {@linkplain #giveBack given back}. */
-    int take(int bytes) {
-        int wanted = Math.min(bytes / UNIT_BYTES, capacity);
+    public Room open() {
+        return new Room();
+    }
+
+    /** What one connection holds for the message that it is handling. */
+    public final class Room {
+        private final MemoryAccount ordinary = pool.open(ClientShare.MESSAGES);
+        private final MemoryAccount large = pool.open(ClientShare.LARGE_MESSAGES);
+        private final MemoryAccount overdraft = pool.open(ClientShare.OVERDRAWN_MESSAGES);
+        private final MemoryAccount work = pool.open(ClientShare.MESSAGES);
+        private final List<MemoryAccount> accounts = List.of(ordinary, large, overdraft, work);
+        private BooleanSupplier isOverdrawn = () -> false;
+
+        private Room() {}
+
+        /** The messages that fill a share may all wait for the transaction that has overdrawn, so its own must not wait for them. */
+        public void overdrawWhile(BooleanSupplier condition) {
+            isOverdrawn = condition;
+        }
+
+        /** Room for work on the message, until the next is read. It never waits, and a later call uses the same room again. */
+        public boolean tryBorrow(long bytes) {
+            return work.tryGrowTo(bytes);
+        }
+
+        /** Waits for room for the message, and for its text at two bytes a character. Throws a {@link SqlException} if there is none. */
+        void take(int length) {
+            long bytes = HeapSizes.ofArray(length) + HeapSizes.ofArray(2L * length);
+            MemoryAccount account = length < LARGE_LENGTH ? ordinary : large;
+            if (bytes > account.limitBytes()) {
+                throw new SqlException(
+                        SqlState.OUT_OF_MEMORY,
+                        "out of memory for a message of %d bytes: this node has room for about %d. Send it in parts, or give the node more --memory"
+                                .formatted(length, account.limitBytes() / 3));
+            }
+            if (!(bytes <= MemoryAccount.SMALL_BYTES && account.tryResize(bytes))
+                    && !(isOverdrawn.getAsBoolean() && (account.tryResize(bytes) || overdraft.tryResize(bytes)))
+                    && !await(length < LARGE_LENGTH ? ordinaryLine : largeLine, account, bytes)) {
+                throw new SqlException(
+                        SqlState.OUT_OF_MEMORY, "this node has no room for so large a message now; try again later");
+            }
+        }
+
+        void release() {
+            accounts.forEach(MemoryAccount::release);
+        }
+    }
+
+    private boolean await(ReentrantLock line, MemoryAccount account, long bytes) {
+        long deadline = System.nanoTime() + patience.toNanos();
         try {
-            if (wanted == 0 || units.tryAcquire(wanted, patience.toMillis(), TimeUnit.MILLISECONDS)) {
-                return wanted;
+            if (!line.tryLock(patience.toNanos(), TimeUnit.NANOSECONDS)) {
+                return false;
+            }
+            try {
+                while (!account.tryResize(bytes)) {
+                    if (System.nanoTime() - deadline >= 0) {
+                        return false;
+                    }
+                    Thread.sleep(POLL);
+                }
+                return true;
+            } finally {
+                line.unlock();
             }
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
-        }
-        throw new FatalException(
-                SqlState.OUT_OF_MEMORY, "this node has no room for so large a message now; try again later");
-    }
-
-    void giveBack(int taken) {
-        if (taken > 0) {
-            units.release(taken);
+            return false;
         }
     }
 }

@@ -15,9 +15,13 @@ import java.util.function.Supplier;
 public final class Binder {
     private Binder() {}
 
-    public static BoundStatement bind(Span sql, Schema schema, Typing typing, List<Type> parameterTypes) {
-        return LiteralWriteBinder.bind(sql, schema, typing, parameterTypes)
-                .orElseGet(() -> located(sql, () -> StatementBinder.bind(sql.text(), schema, typing, parameterTypes)));
+    /** @param beforeParsing is run if it takes the general parser, whose syntax tree needs far more memory */
+    public static BoundStatement bind(
+            Span sql, Schema schema, Typing typing, List<Type> parameterTypes, Runnable beforeParsing) {
+        return LiteralWriteBinder.bind(sql, schema, typing, parameterTypes).orElseGet(() -> {
+            beforeParsing.run();
+            return located(sql, () -> StatementBinder.bind(sql.text(), schema, typing, parameterTypes));
+        });
     }
 
     /** Present if the cheaper means binds it, so that it need never meet the general parser. */

@@ -20,6 +20,7 @@ import dev.shunt.value.ValueText;
 import dev.shunt.value.Zone;
 import java.io.IOException;
 import java.io.InputStream;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -31,6 +32,11 @@ public final class CopyLoader {
     /** With its escapes, the text of a row can be many times as long as the row. */
     private static final int MAX_RESTORED_LINE_BYTES =
             Math.clamp(Runtime.getRuntime().maxMemory() / 8, 64 << 20, 1 << 30);
+
+    /** A piece of the client's message, and the first buffer for lines. */
+    private static final long BUFFER_BYTES = 80 << 10;
+    /** The same, and those in which another encoding is converted. */
+    private static final long CONVERTING_BUFFER_BYTES = 320 << 10;
 
     private record Target(
             int index, ColumnDefinition column, boolean forceNull, boolean forceNotNull, PlainValue plain) {}
@@ -109,6 +115,7 @@ public final class CopyLoader {
     public long load(InputStream data, Transaction transaction) throws IOException {
         transaction.include(table);
         var encoder = new RowEncoder(table);
+        transaction.makeRoom(format.encoding().equals(StandardCharsets.UTF_8) ? BUFFER_BYTES : CONVERTING_BUFFER_BYTES);
         InputStream text = Utf8Stream.of(data, format.encoding());
         // No line of a backup may be refused. Only an admin restores, on few connections.
         var lines = restore

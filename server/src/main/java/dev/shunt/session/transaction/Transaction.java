@@ -429,6 +429,10 @@ public final class Transaction {
         return database.scratchMap(memory::charge);
     }
 
+    public boolean isOverdrawn() {
+        return memory.isOverdrawn();
+    }
+
     /** Waits until there is room for memory that only the current statement needs. */
     public void makeRoom(long bytes) {
         memory.borrow(bytes);

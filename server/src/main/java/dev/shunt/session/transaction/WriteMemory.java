@@ -1,30 +1,31 @@
 package dev.shunt.session.transaction;
 
+import dev.shunt.memory.ClientShare;
+import dev.shunt.memory.MemoryAccount;
+import dev.shunt.memory.MemoryPool;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.concurrent.TimeUnit;
 
 /**
- * Bounds the heap that all uncommitted writes on a node take together.
+ * Lends a node's pool to its uncommitted writes.
  *
- * <p>If writers simply waited for each other, several half-finished loads could hold it all and wait for ever. So when
- * the budget is spent, one transaction at a time may overdraw and finish. As none may hold more than the budget by
- * itself, the total stays within twice the budget, plus an allowance for each connection.
+ * <p>If writers simply waited for each other, several half-finished loads could hold their whole share and wait for ever. So when
+ * that is spent, one transaction at a time may overdraw and finish. The pool sets aside as much for it as any may hold.
  */
 public final class WriteMemory {
-    /** What a transaction gets without asking, so that small ones never wait behind bulk loads; also the step after. */
-    static final long ALLOWANCE_BYTES = 128 << 10;
+    /** A transaction of up to so much does not wait behind bulk loads. It is also the step in which a larger one grows. */
+    static final long ALLOWANCE_BYTES = MemoryAccount.SMALL_BYTES;
 
-    private static final long CANCEL_POLL_MILLIS = 50;
+    private static final long POLL_MILLIS = 50;
 
-    private final long budgetBytes;
+    private final MemoryPool pool;
     private final Duration patience;
-    private long reservedBytes;
-    private Account overdrawn;
+    private volatile Account overdrawn;
 
-    public WriteMemory(long budgetBytes, Duration patience) {
-        this.budgetBytes = budgetBytes;
+    public WriteMemory(MemoryPool pool, Duration patience) {
+        this.pool = pool;
         this.patience = patience;
     }
 
@@ -32,9 +33,9 @@ public final class WriteMemory {
         return new Account(cancellation);
     }
 
-    private synchronized void reserve(Account account, long bytes) {
+    private synchronized void awaitRoom(Account account, long bytes) {
         long deadline = System.nanoTime() + patience.toNanos();
-        while (reservedBytes + bytes > budgetBytes && overdrawn != account) {
+        while (!account.tryResize(bytes)) {
             if (overdrawn == null) {
                 overdrawn = account;
             } else if (System.nanoTime() - deadline > 0) {
@@ -46,21 +47,19 @@ public final class WriteMemory {
                 awaitRelease();
             }
         }
-        reservedBytes += bytes;
     }
 
     private synchronized void awaitRelease() {
         try {
-            TimeUnit.MILLISECONDS.timedWait(this, CANCEL_POLL_MILLIS);
+            TimeUnit.MILLISECONDS.timedWait(this, POLL_MILLIS);
         } catch (InterruptedException _) {
             Thread.currentThread().interrupt();
             throw new SqlException(SqlState.QUERY_CANCELED, "the node is shutting down");
         }
     }
 
-    private synchronized void release(Account account, long bytes) {
-        reservedBytes -= bytes;
-        if (overdrawn == account) {
+    private synchronized void released(Account account) {
+        if (account.isOverdrawn()) {
             overdrawn = null;
         }
         notifyAll();
@@ -68,6 +67,8 @@ public final class WriteMemory {
 
     /** One transaction's share. */
     final class Account {
+        private final MemoryAccount shared = pool.open(ClientShare.UNCOMMITTED_WRITES);
+        private final MemoryAccount overdraft = pool.open(ClientShare.OVERDRAWN_WRITES);
         private final Cancellation cancellation;
         private long usedBytes;
         private long heldBytes;
@@ -79,33 +80,54 @@ public final class WriteMemory {
         /** May wait for other transactions to end. A negative number gives bytes back, for later charges to use. */
         void charge(long bytes) {
             usedBytes += bytes;
-            long missing = usedBytes - ALLOWANCE_BYTES - heldBytes;
-            if (missing <= 0 || bytes <= 0) {
-                return;
+            if (bytes > 0) {
+                hold(usedBytes);
             }
-            if (usedBytes > budgetBytes) {
-                throw new SqlException(
-                        SqlState.LIMIT_EXCEEDED,
-                        "the transaction needs over %d bytes of memory, which is this node's limit; commit in smaller parts"
-                                .formatted(budgetBytes));
-            }
-            long step = Math.max(missing, ALLOWANCE_BYTES);
-            reserve(this, step);
-            heldBytes += step;
         }
 
         /** Sets room aside that later charges may use again. */
         void borrow(long bytes) {
-            charge(bytes);
-            usedBytes -= bytes;
+            if (bytes > 0) {
+                hold(usedBytes + bytes);
+            }
+        }
+
+        boolean isOverdrawn() {
+            return equals(overdrawn);
         }
 
         void releaseAll() {
-            if (heldBytes > 0) {
-                release(this, heldBytes);
+            shared.release();
+            overdraft.release();
+            if (heldBytes > ALLOWANCE_BYTES || isOverdrawn()) {
+                released(this);
             }
             heldBytes = 0;
             usedBytes = 0;
+        }
+
+        private void hold(long bytes) {
+            if (bytes <= heldBytes) {
+                return;
+            }
+            long most = overdraft.limitBytes();
+            if (bytes > most) {
+                throw new SqlException(
+                        SqlState.LIMIT_EXCEEDED,
+                        "the transaction needs over %d bytes of memory, which is this node's limit; commit in smaller parts"
+                                .formatted(most));
+            }
+            long step = bytes <= ALLOWANCE_BYTES ? MemoryAccount.FREE_BYTES : ALLOWANCE_BYTES;
+            long wanted = Math.min(most, Math.ceilDiv(bytes, step) * step);
+            if (!tryResize(wanted)) {
+                awaitRoom(this, wanted);
+            }
+            heldBytes = wanted;
+        }
+
+        /** One that has overdrawn leaves its part of the share to those that wait. */
+        private boolean tryResize(long bytes) {
+            return isOverdrawn() ? overdraft.tryResize(bytes) && shared.tryResize(0) : shared.tryResize(bytes);
         }
     }
 }

@@ -17,8 +17,7 @@ final class Consumers {
         return connect(
                 spec,
                 source,
-                properties ->
-                        new KafkaConsumer<>(properties, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+                properties -> new KafkaConsumer<>(properties, new MeteredDeserializer(), new MeteredDeserializer()));
     }
 
     /** A consumer does not tell a topic's id. */

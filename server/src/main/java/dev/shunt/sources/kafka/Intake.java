@@ -166,7 +166,7 @@ final class Intake {
         while (!hasEnded
                 && consumer.position(partition, PATIENCE)
                         < Math.max(lane.end(), lane.fetched().offset())) {
-            ConsumerRecords<byte[], byte[]> records = consumer.poll(PATIENCE);
+            ConsumerRecords<byte[], byte[]> records = Polls.takeFew(consumer, PATIENCE);
             if (records.nextOffsets().isEmpty()) {
                 throw Halt.retrying("Kafka sends nothing of " + partition);
             }

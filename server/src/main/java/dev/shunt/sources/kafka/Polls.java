@@ -10,6 +10,7 @@ import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
+import org.apache.kafka.common.header.Headers;
 
 /**
  * Polls a consumer for a number of bytes. Kafka's own limits count compressed bytes, and 8 MB of those can be gigabytes of records. But the
@@ -36,7 +37,7 @@ final class Polls {
         long bytes = 0;
         ConsumerRecords<byte[], byte[]> few;
         do {
-            few = consumer.poll(taken.isEmpty() ? timeout : Duration.ZERO);
+            few = takeFew(consumer, taken.isEmpty() ? timeout : Duration.ZERO);
             next.putAll(few.nextOffsets());
             for (TopicPartition partition : few.partitions()) {
                 for (ConsumerRecord<byte[], byte[]> record : few.records(partition)) {
@@ -53,15 +54,24 @@ final class Polls {
         return new ConsumerRecords<>(taken, next);
     }
 
+    /** One poll. All its records but the last come to at most {@link #MOST_BYTES}. */
+    static ConsumerRecords<byte[], byte[]> takeFew(Consumer<byte[], byte[]> consumer, Duration timeout) {
+        return MeteredDeserializer.within(MOST_BYTES, () -> consumer.poll(timeout));
+    }
+
     private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
-        long bytes = OVERHEAD_BYTES + lengthOf(record.key()) + lengthOf(record.value());
-        for (Header header : record.headers()) {
+        return OVERHEAD_BYTES + lengthOf(record.key()) + lengthOf(record.value()) + bytesOf(record.headers());
+    }
+
+    static long bytesOf(Headers headers) {
+        long bytes = 0;
+        for (Header header : headers) {
             bytes += OVERHEAD_BYTES + lengthOf(header.value());
         }
         return bytes;
     }
 
-    private static long lengthOf(byte[] bytes) {
+    static long lengthOf(byte[] bytes) {
         return bytes == null ? 0 : bytes.length;
     }
 }

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.algebra.Field;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.expression.Typing;
+import dev.shunt.memory.MemoryPool;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.session.FakeDatabase;
 import dev.shunt.session.syntax.Span;
@@ -153,7 +154,8 @@ class LiteralWriteBinderTest {
     }
 
     private String effect(Supplier<BoundStatement> binding, List<Object> values) {
-        var transaction = new Transaction(database, new WriteMemory(1 << 20, Duration.ZERO), new Cancellation());
+        var transaction =
+                new Transaction(database, new WriteMemory(MemoryPool.OF_PROCESS, Duration.ZERO), new Cancellation());
         try {
             BoundStatement bound = binding.get();
             Optional<Affected> affected = new BlindWrites(transaction, catalog, values).attempt(bound);

@@ -3,6 +3,7 @@ package dev.shunt.session.transaction;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import dev.shunt.memory.MemoryPool;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -20,7 +21,7 @@ class WriteMemoryTest {
 
     @Test
     void writersThatTogetherWantFarMoreAllFinishWithinTheBound() throws Exception {
-        var memory = new WriteMemory(BUDGET, Duration.ofMinutes(1));
+        var memory = new WriteMemory(new MemoryPool(8 * BUDGET), Duration.ofMinutes(1));
         int writers = 16;
         var held = new AtomicLong();
         var peak = new AtomicLong();
@@ -45,7 +46,7 @@ class WriteMemoryTest {
 
     @Test
     void idleHoldersMakeLargeWritersFailButNotSmallOnes() {
-        var memory = new WriteMemory(BUDGET, Duration.ofMillis(10));
+        var memory = new WriteMemory(new MemoryPool(8 * BUDGET), Duration.ofMillis(10));
         WriteMemory.Account idle = memory.open(new Cancellation());
         idle.charge(BUDGET);
         memory.open(new Cancellation()).charge(BUDGET);
@@ -59,7 +60,8 @@ class WriteMemoryTest {
 
     @Test
     void noTransactionMayHoldMoreThanTheBudget() {
-        WriteMemory.Account account = new WriteMemory(BUDGET, Duration.ZERO).open(new Cancellation());
+        WriteMemory.Account account =
+                new WriteMemory(new MemoryPool(8 * BUDGET), Duration.ZERO).open(new Cancellation());
         assertThat(catchThrowableOfType(SqlException.class, () -> account.charge(BUDGET + 1))
                         .state())
                 .isEqualTo(SqlState.LIMIT_EXCEEDED);

@@ -1,5 +1,7 @@
 package dev.shunt.expression.builtin;
 
+import dev.shunt.memory.MemoryPool;
+import dev.shunt.memory.NodeShare;
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -9,8 +11,11 @@ import java.util.Deque;
  * counts that. The oldest give up their programs, and compile them again if they are still used.
  */
 final class CompiledPatterns {
-    static final CompiledPatterns OF_THIS_HEAP =
-            new CompiledPatterns(Runtime.getRuntime().maxMemory() / 8);
+    static final CompiledPatterns OF_THIS_HEAP = new CompiledPatterns(NodeShare.PATTERNS.limitBytes());
+
+    static {
+        MemoryPool.OF_PROCESS.count(() -> OF_THIS_HEAP.bytes);
+    }
 
     /** An instruction, and its places in the queues of a search. */
     private static final long BYTES_PER_ITEM = 100;
@@ -21,7 +26,7 @@ final class CompiledPatterns {
 
     private final long mostBytes;
     private final Deque<Entry> entries = new ArrayDeque<>();
-    private long bytes;
+    private volatile long bytes;
 
     private CompiledPatterns(long mostBytes) {
         this.mostBytes = mostBytes;

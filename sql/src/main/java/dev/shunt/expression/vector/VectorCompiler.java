@@ -11,6 +11,8 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Kernel;
+import dev.shunt.value.LongValues;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
@@ -72,8 +74,7 @@ public final class VectorCompiler {
             return batch -> batch.column(column.index());
         }
         if (!(expression instanceof Call call) || Expressions.columns(call).isEmpty()) {
-            Vector constant = Vector.repeating(Evaluator.lenient(expression).evaluate(new Object[0]));
-            return _ -> constant;
+            return constant(Evaluator.lenient(expression));
         }
         Optional<FieldReader> field = FieldReader.of(call);
         if (field.isPresent()) {
@@ -105,6 +106,19 @@ public final class VectorCompiler {
                     return result == null ? byRow.evaluate(batch) : result;
                 },
                 operands.allCheap);
+    }
+
+    /** One that is too large to keep is computed for each batch, and counts against the work that the batch is for. */
+    private static VectorEvaluator constant(Evaluator evaluator) {
+        if (evaluator.isFolded()) {
+            Vector constant = Vector.repeating(evaluator.evaluate(new Object[0]));
+            return _ -> constant;
+        }
+        return _ -> {
+            Object value = evaluator.evaluate(new Object[0]);
+            Supervision.hold(LongValues.bytesOf(value));
+            return Vector.repeating(value);
+        };
     }
 
     private VectorEvaluator remembered(Function<Batch, Vector> computation, boolean cheap) {

@@ -7,6 +7,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.RandomExpressions;
 import dev.shunt.expression.SampleTable;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
@@ -34,6 +35,18 @@ class VectorCompilerTest {
         counting.compile(SampleTable.parse("coalesce(strpos(t, v), 0)")).evaluate(batch);
 
         assertThat(results).hasSize(1);
+    }
+
+    @Test
+    void aConstantThatOutgrowsItsTextCountsAgainstTheWorkThatUsesIt() {
+        VectorEvaluator grown = compiler.compile(SampleTable.parse("rpad('1', 9000, 'x')"));
+        VectorEvaluator plain = compiler.compile(SampleTable.parse("rpad('1', 9, 'x')"));
+
+        assertThat(Supervision.callWithin(1_000, () -> grown.evaluate(batch))).isNull();
+        assertThat(Supervision.callWithin(20_000, () -> grown.evaluate(batch).get(ROWS - 1)))
+                .isEqualTo("1" + "x".repeat(8_999));
+        assertThat(Supervision.callWithin(0, () -> plain.evaluate(batch).get(0)))
+                .isEqualTo("1xxxxxxxx");
     }
 
     @Test

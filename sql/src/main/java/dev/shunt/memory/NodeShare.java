@@ -1,0 +1,42 @@
+package dev.shunt.memory;
+
+/**
+ * What a node keeps for the ledger, its shards and its peers. A committed write has to be computed, so none of this is refused for a
+ * client's sake: each part enforces its own limit, and the {@link MemoryPool} lends clients less by what it holds.
+ */
+public enum NodeShare {
+    /** Runs that no checkpoint has written yet, and those that only snapshots still have. */
+    RUNS(5),
+    /** The long values, and the rows of rankings and windows, that an epoch holds. */
+    EPOCH(3),
+    /** The rows that they shuffle and sort. */
+    BACKFILLS(8),
+    /** The committed writes that no checkpoint holds yet. */
+    BACKLOG(8),
+    /** Raft's cache, and the appends under way. */
+    LOG(16),
+    /** What waits to be sent to other nodes. */
+    SEND_QUEUES(3),
+    PLANNING(4),
+    /** The rows from which a migration is estimated. */
+    SAMPLES(8),
+    INDEX_PAGES(16),
+    FILTERS(12),
+    /** Compiled regular expressions. */
+    PATTERNS(8);
+
+    private final int divisor;
+
+    NodeShare(int divisor) {
+        this.divisor = divisor;
+    }
+
+    /** In this process. */
+    public long limitBytes() {
+        return limitBytes(Runtime.getRuntime().maxMemory());
+    }
+
+    public long limitBytes(long heapBytes) {
+        return heapBytes / divisor;
+    }
+}
