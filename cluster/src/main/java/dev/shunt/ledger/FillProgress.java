@@ -59,6 +59,18 @@ public record FillProgress(
         return migration == other.migration && undoing == other.undoing;
     }
 
+    FillProgress unfinished() {
+        return new FillProgress(
+                migration,
+                undoing,
+                false,
+                rowsScannedByFill,
+                rowsRescannedByFill,
+                rowsWrittenByStore,
+                diskBytesByNode,
+                rowsReachedByScan);
+    }
+
     FillProgress turnedBack() {
         return new FillProgress(
                 migration, true, false, rowsScannedByFill, rowsRescannedByFill, rowsWrittenByStore, diskBytesByNode);

@@ -44,7 +44,8 @@ import java.util.stream.Stream;
  * <p>A migration that was asked to hold goes from FILLING to HELD, once an epoch that can serve both versions has been
  * published. It stays there until a person swaps it in or rolls it back.
  *
- * <p>One that must give up its hidden state, for a heavy write or a view that is set aside, goes back to QUEUED.
+ * <p>One that must give up its hidden state, as for a view that is set aside, goes back to QUEUED. One that falls behind a
+ * heavy write keeps its phase.
  *
  * <p>A rebuild cannot just be dropped, as its views have stopped. Rolling it back leads to ROLLING_BACK, in which its
  * restoration is filled, swapped and published in the same way, and only then to ROLLED_BACK.
@@ -336,10 +337,17 @@ public record Journal(
         });
     }
 
+    /** Void once the migration has swapped or turned back. */
+    Optional<Journal> fallBehind(long migration) {
+        return running(migration)
+                .filter(current -> current.isInTransition() && !current.isUndoing())
+                .map(current -> with(current.with(current.progress().unfinished())));
+    }
+
     Journal progressed(FillProgress progress) {
         return beforeSwap(progress.migration())
-                .filter(current ->
-                        current.phase() != Phase.HELD && current.progress().isOfSameFills(progress))
+                .filter(current -> (current.phase() != Phase.HELD || current.isHeldButBehind())
+                        && current.progress().isOfSameFills(progress))
                 .map(current -> with(current.with(current.progress().then(progress))))
                 .orElse(this);
     }

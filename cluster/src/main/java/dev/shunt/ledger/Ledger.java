@@ -551,6 +551,8 @@ public final class Ledger implements LogApplier {
             case Step.BeginMigration step -> begin(step);
             case Step.Replan step -> moveTo(journal.replan(step).map(state.withGenerationEnded()::journalled));
             case Step.Requeue step -> requeue(step);
+            case Step.FallBehind(long migration) ->
+                moveTo(journal.fallBehind(migration).map(state.withGenerationEnded()::journalled));
             case Step.Swap step -> swap(step);
             case Step.MendText step -> moveTo(journal.mend(step.text()).map(state::journalled));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));

@@ -70,7 +70,12 @@ public record RunningMigration(
     }
 
     boolean isBuilding() {
-        return isInTransition() && phase() != Phase.HELD;
+        return isInTransition() && (phase() != Phase.HELD || isHeldButBehind());
+    }
+
+    /** Whether it is a hold that was ready, and has yet to catch up with a heavy write. */
+    public boolean isHeldButBehind() {
+        return phase() == Phase.HELD && !progress.finished();
     }
 
     /** For a rebuild, or the way back from one, as far as the checkpoints have recorded it. */
@@ -136,7 +141,7 @@ public record RunningMigration(
     /** Scan pacing is not in the log, so only a checkpoint can show that the fills are done for good. */
     public boolean readyToSwap() {
         return migration.hold()
-                ? phase() == Phase.HELD
+                ? phase() == Phase.HELD && progress.finished()
                 : !swapped && (progress.finished() || !migration.needsFilling());
     }
 
@@ -148,7 +153,11 @@ public record RunningMigration(
     public MigrationReport report(long nowMillis, List<FillProgress> unsaved) {
         return report(
                 phase(),
-                undoneBecause().orElse(""),
+                undoneBecause()
+                        .orElse(
+                                isHeldButBehind()
+                                        ? "it is catching up with a heavy write, and cannot be read until then"
+                                        : ""),
                 nowMillis,
                 unsaved.stream()
                         .filter(more -> progress.isOfSameFills(more) && !progress.finished())

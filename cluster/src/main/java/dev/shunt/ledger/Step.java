@@ -134,6 +134,13 @@ public sealed interface Step {
     }
 
     /**
+     * Lets a migration's hidden state miss writes, and ends the generation. It keeps what it has built, but cannot be swapped in or
+     * read until a later checkpoint has it finished.
+     */
+    @Since(5)
+    record FallBehind(long migration) implements Step {}
+
+    /**
      * The point of no return: the new catalog and dataflow replace the old.
      *
      * @param text the migration's edits as the coordinator has merged and checked them. Without it each voter merges them

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
@@ -27,11 +28,11 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every two seconds comes a load that is too much for what a migration builds, and that takes it far longer. */
 class OutpacedTest implements Observer {
@@ -52,6 +53,7 @@ class OutpacedTest implements Observer {
     private Client.Reading basis;
     private long migration;
     private int restarts;
+    private int overruns;
     private boolean over;
     private boolean needsPartners;
     private boolean hasAttached;
@@ -69,18 +71,23 @@ class OutpacedTest implements Observer {
         basis = rehearsal.await(client().read(false, Duration.ZERO, _ -> false));
     }
 
+    @AfterEach
+    void itNeverBeganAgain() {
+        assertThat(restarts).isZero();
+    }
+
     @Test
-    void theLoadsWaitUntilItHasEndedAndSmallWritesOfTheSameTableGoOn() {
+    void itEndsWhileTheLoadsAndSmallWritesOfTheSameTableGoOn() {
         keepWriting("orders", 20);
         begin(false);
 
         runUntilItEnds();
 
         assertThat(journal().history().find(migration)).isPresent();
-        assertThat(restarts).isEqualTo(2);
+        assertThat(overruns).isEqualTo(2);
         assertThat(Collections.max(ordinaryWaits)).isLessThan(A_MOMENT);
         settle();
-        assertThat(Collections.max(heavyWaits)).isGreaterThan(Rehearsal.FRESHNESS);
+        assertThat(Collections.max(heavyWaits)).isLessThan(A_MOMENT);
     }
 
     @Test
@@ -97,7 +104,7 @@ class OutpacedTest implements Observer {
 
     /** A write of a join finds no partners until an index has been built, and so passes until then. */
     @Test
-    void heavyWritesAreNotTakenForIngestBecauseTheyPassAtFirst() {
+    void itEndsIfTheHeavyWritesPassAtFirst() {
         needsPartners = true;
         cluster.network.chargeFor(request -> request instanceof ToWorker.GrantScans ? ofMillis(100) : Duration.ZERO);
         repeat(() -> ordinary("customers"), ofMillis(100), ordinaryWaits);
@@ -107,14 +114,11 @@ class OutpacedTest implements Observer {
         runUntilItEnds();
 
         assertThat(journal().history().find(migration)).isPresent();
-        assertThat(restarts).isEqualTo(2);
+        assertThat(overruns).isEqualTo(2);
         settle();
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K12: a long migration never ends while heavy writes outpace it that are all of the ingest",
-            withExceptions = AssertionError.class)
     void itEndsTooIfThereAreNoOtherWrites() {
         cluster.network.chargeFor(request -> request instanceof ToWorker.GrantScans ? ofMillis(100) : Duration.ZERO);
         repeat(() -> heavy(1), ofMillis(500), heavyWaits);
@@ -126,10 +130,10 @@ class OutpacedTest implements Observer {
     }
 
     @Test
-    void theNextCoordinatorFindsOutAgainWhichMustWait() {
+    void theNextCoordinatorEndsIt() {
         keepWriting("orders", 20);
         begin(false);
-        world.runUntil("two restarts", Calm.PATIENCE, () -> restarts == 2);
+        world.runUntil("two overruns", Calm.PATIENCE, () -> overruns == 2);
         world.runFor(ofSeconds(5));
 
         cluster.pause(cluster.log.leader().orElseThrow());
@@ -144,7 +148,7 @@ class OutpacedTest implements Observer {
     void nobodyWaitsForOneThatIsCancelled() {
         keepWriting("orders", 20);
         begin(false);
-        world.runUntil("two restarts", Calm.PATIENCE, () -> restarts == 2);
+        world.runUntil("two overruns", Calm.PATIENCE, () -> overruns == 2);
         world.runFor(ofSeconds(5));
         int before = heavyWaits.size();
 
@@ -161,7 +165,7 @@ class OutpacedTest implements Observer {
 
         world.runFor(ofSeconds(30));
 
-        assertThat(restarts).isGreaterThan(2);
+        assertThat(overruns).isGreaterThan(2);
         assertThat(Collections.max(heavyWaits)).isLessThan(A_MOMENT);
     }
 
@@ -174,7 +178,7 @@ class OutpacedTest implements Observer {
         over = true;
         world.runFor(Rehearsal.FRESHNESS);
 
-        assertThat(Collections.max(ordinaryWaits)).isBetween(A_MOMENT, Rehearsal.FRESHNESS);
+        assertThat(Collections.max(ordinaryWaits)).isLessThan(A_MOMENT);
     }
 
     /** The writes of an unrelated table are a good half of all, or nearly all. */
@@ -190,7 +194,7 @@ class OutpacedTest implements Observer {
 
         world.runFor(ofSeconds(25));
 
-        assertThat(restarts).isGreaterThanOrEqualTo(2);
+        assertThat(overruns).isGreaterThanOrEqualTo(2);
         assertThat(longestWait(ordinaryWaits)).isLessThan(Rehearsal.FRESHNESS);
     }
 
@@ -216,9 +220,6 @@ class OutpacedTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K12: a heavy writer waits for the whole build of a migration that it has outpaced",
-            withExceptions = AssertionError.class)
     void aHeavyWriterBesideOthersWaitsUnderTenSecondsToo() {
         keepWriting("orders", 20);
         begin(false);
@@ -233,29 +234,16 @@ class OutpacedTest implements Observer {
     void norDoesOneWriterOfBothKinds() {
         // The build must outlast the wait, or its end would let the writer go before any limit did.
         cluster.network.chargeFor(request -> request instanceof ToWorker.GrantScans ? ofMillis(100) : Duration.ZERO);
-
-        assertThat(longestWaitOfAWriterOfBothKinds()).isBetween(A_MOMENT, Rehearsal.FRESHNESS);
-    }
-
-    @Test
-    void norIfTheBuildIsQuick() {
-        assertThat(longestWaitOfAWriterOfBothKinds()).isLessThanOrEqualTo(Rehearsal.FRESHNESS);
-    }
-
-    private Duration longestWaitOfAWriterOfBothKinds() {
         repeat(() -> world.chance(0.05) ? heavy(20) : ordinary("orders"), ofMillis(200), ordinaryWaits);
         begin(false);
         world.runFor(ofSeconds(40));
         over = true;
         world.runFor(Rehearsal.FRESHNESS);
-        return Collections.max(ordinaryWaits);
+
+        assertThat(Collections.max(ordinaryWaits)).isLessThan(A_MOMENT);
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "K12: a long migration never ends while heavy writes outpace it that look like the rest of the ingest",
-            withExceptions = AssertionError.class)
     void itEndsBesideSuchIngestToo() {
         keepWriting("orders", 1);
         begin(false);
@@ -266,9 +254,6 @@ class OutpacedTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K12: a hold is never ready while heavy writes outpace it",
-            withExceptions = AssertionError.class)
     void aHoldBecomesReadyToo() {
         keepWriting("orders", 20);
         begin(true);
@@ -278,11 +263,45 @@ class OutpacedTest implements Observer {
         assertThat(journal().running(migration).map(RunningMigration::phase)).contains(Phase.HELD);
     }
 
+    @Test
+    void aHoldThatIsBehindIsPromotedOnceItHasCaughtUp() {
+        repeat(() -> heavy(1), ofMillis(200), heavyWaits);
+        holdUntilItFallsBehind();
+
+        assertThat(rehearsal.await(cluster.operator.promote(migration)).phase()).isEqualTo(Phase.DONE);
+
+        settle();
+    }
+
+    @Test
+    void itsSwapIsVoidUntilThen() {
+        keepWriting("orders", 20);
+        holdUntilItFallsBehind();
+        long version = journal().live().number();
+
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.Swap(migration, 0)));
+        world.runFor(ofSeconds(2));
+
+        assertThat(journal().live().number()).isEqualTo(version);
+    }
+
+    private void holdUntilItFallsBehind() {
+        begin(true);
+        world.runUntil(
+                "a hold that is behind",
+                ofMinutes(2),
+                () -> journal()
+                        .running(migration)
+                        .filter(RunningMigration::isHeldButBehind)
+                        .isPresent());
+    }
+
     @Override
     public void committed(Commit commit) {
         if (commit.verdict().applied() && commit.entry().step() instanceof Step.Requeue) {
             restarts++;
-            hasAttached = false;
+        } else if (commit.verdict().applied() && commit.entry().step() instanceof Step.FallBehind) {
+            overruns++;
         }
     }
 

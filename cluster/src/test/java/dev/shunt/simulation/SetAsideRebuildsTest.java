@@ -191,18 +191,14 @@ class SetAsideRebuildsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K12: a migration that heavy writes make begin again passes its window",
-            withExceptions = BrokenPromise.class)
     void oneThatBeginsAgainEndsWithinItsWindow() {
         var budget = new Budget(Optional.of(50_000L), Optional.empty(), Optional.empty(), Optional.of(3e-4));
         long id = begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget);
         long windowEnds = world.now().toMillis() + 50_000;
+        Outpacing.begin(cluster, epoch -> epoch.writes().stream().anyMatch(writes -> writes.rows() > 0));
         for (int i = 0; i < 6; i++) {
-            world.runUntil(
-                    "its next try", Calm.PATIENCE, () -> journal().running(id).isPresent());
             world.runFor(ofSeconds(5));
-            beginAgain(id);
+            rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000 + i, List.of(1, 90, 2), 1))));
             world.runFor(ofMillis(400));
         }
 

@@ -49,6 +49,7 @@ final class Backfills {
         var ready = new ArrayList<BackfillStart>();
         var waiting = new ArrayList<BackfillStart>();
         var attaching = new TreeSet<BackfillId>();
+        Set<BackfillId> fallingBehind = order.fallingBehind().orElse(Set.of());
         if (order.advances() && !shards.isEmpty()) {
             var attached = new HashSet<BackfillId>();
             for (Backfill backfill : program.backfills()) {
@@ -57,11 +58,17 @@ final class Backfills {
                 switch (own.phase()) {
                     case ATTACHED -> attached.add(backfill.id());
                     case SUSPENDED -> ready.add(own.asStart());
-                    case WAITING -> (attached.containsAll(backfill.awaited()) ? ready : waiting).add(own.asStart());
+                    case WAITING -> {
+                        boolean canStart =
+                                attached.containsAll(backfill.awaited()) && !fallingBehind.contains(backfill.id());
+                        (canStart ? ready : waiting).add(own.asStart());
+                    }
                     case RUNNING -> {
                         if (order.agreed().computed().contains(backfill.id())) {
                             attaching.add(backfill.id());
-                            attached.add(backfill.id());
+                            if (own.takesChanges()) {
+                                attached.add(backfill.id());
+                            }
                         }
                     }
                 }
@@ -70,7 +77,7 @@ final class Backfills {
         List<BackfillStart> starts = new SharedScans(order.scans()).worthStarting(ready, waiting, all);
         Set<BackfillId> starting =
                 starts.stream().map(start -> start.backfill().id()).collect(Collectors.toSet());
-        return new BuildStep(builder, attaching, starting, builder.begin(epoch, program, starts, order));
+        return new BuildStep(builder, attaching, starting, fallingBehind, builder.begin(epoch, program, starts, order));
     }
 
     private ShardBackfill onAnyShard(Backfill backfill) {

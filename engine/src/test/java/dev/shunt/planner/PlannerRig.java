@@ -172,6 +172,10 @@ final class PlannerRig implements AutoCloseable {
         return engine.epoch(running, changesOf(writes), fillRowsPerShard);
     }
 
+    EpochOutcome missedEpoch(List<Write> writes, long fillRowsPerShard) throws SQLException {
+        return engine.missedEpoch(running, changesOf(writes), fillRowsPerShard);
+    }
+
     private List<RowChange> changesOf(List<Write> writes) throws SQLException {
         var changes = new ArrayList<RowChange>();
         for (Write write : writes) {

@@ -19,6 +19,7 @@ import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.memory.MemoryState;
@@ -34,6 +35,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -171,7 +173,16 @@ public final class EngineRig implements AutoCloseable {
      * and apply as many.
      */
     public EpochOutcome epoch(Dataflow next, List<RowChange> changes, long fillRowsPerShard) {
-        BuildOrder order = order(fillRowsPerShard);
+        return epochThatMayFailOver(next, changes, order(fillRowsPerShard));
+    }
+
+    /** The same, but all stores that have a backfill miss the writes. */
+    public EpochOutcome missedEpoch(Dataflow next, List<RowChange> changes, long fillRowsPerShard) {
+        return epochThatMayFailOver(
+                next, changes, order(fillRowsPerShard).leavingBehind(Set.copyOf(BackfillId.allIn(next))));
+    }
+
+    private EpochOutcome epochThatMayFailOver(Dataflow next, List<RowChange> changes, BuildOrder order) {
         if (!failsOver) {
             return epoch(next, changes, order);
         }

@@ -13,6 +13,7 @@ import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.FillProgress;
@@ -33,6 +34,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
@@ -51,6 +53,8 @@ final class EpochDriver {
     private final GenerationWorkers workers;
     private final Pace pace;
     private final EpochFailureHandler failures;
+    private final CatchUps catchUps;
+    private final WriteGap gap = new WriteGap();
     private final Checkpointer checkpoints;
     private final Stamper stamper;
     private final Handover handover;
@@ -101,10 +105,12 @@ final class EpochDriver {
             GenerationWorkers workers,
             Pace pace,
             EpochFailureHandler failures,
+            CatchUps catchUps,
             Checkpoint from,
             LostRows.Marks scanMarks) {
         this.scanMarks = scanMarks;
         this.failures = failures;
+        this.catchUps = catchUps;
         this.term = term;
         this.roster = roster;
         this.workers = workers;
@@ -179,7 +185,7 @@ final class EpochDriver {
         if (busy) {
             return;
         }
-        boolean paused = caughtUp && handover.pausesEpochs(builds.stream().anyMatch(MigrationBuild::hasWorkLeft));
+        boolean paused = caughtUp && handover.pausesEpochs(hasBuildWork());
         if (epoch.number() > 0 && checkpoints.isDue(stamper.wantsACheckpoint())) {
             stampOrCut();
             return;
@@ -190,7 +196,9 @@ final class EpochDriver {
         workOfUpTo(0).ifPresent(idle -> {
             enter(idle);
             // An epoch of writes does as much for the backfills, so they get one of their own only while none is due.
-            boolean writesAreDue = hasWrites() && areWritesDue(urgent);
+            boolean wouldBeDue = hasWrites() && areWritesDue(urgent);
+            boolean inGap = wouldBeDue && leavesAGap();
+            boolean writesAreDue = wouldBeDue && !inGap;
             if (!writesAreDue
                     && hasBackfillsLeft()
                     && (handover.needsEpoch() || fills.orElseThrow().needsEpoch())) {
@@ -199,7 +207,11 @@ final class EpochDriver {
                     || isRedefined()
                     || stamper.wantsAnEpoch()
                     || (isNotBuilding() && checkpoints.wantsAnEmptyEpoch())) {
-                runWrites();
+                if (inGap) {
+                    run(idle, BuildOrder.NONE, true);
+                } else {
+                    runWrites();
+                }
             }
         });
     }
@@ -218,7 +230,18 @@ final class EpochDriver {
     }
 
     private boolean hasBackfillsLeft() {
-        return wantsToFill() && builds.stream().anyMatch(MigrationBuild::hasWorkLeft);
+        return wantsToFill() && hasBuildWork();
+    }
+
+    private boolean hasBuildWork() {
+        return builds.stream().anyMatch(build -> build.hasWorkAt(point));
+    }
+
+    /** Whether writes that are due wait for a migration to catch up. */
+    private boolean leavesAGap() {
+        return caughtUp
+                && builds.stream().anyMatch(build -> build.wantsAGapAt(point) && (build.isFilled() || wantsToFill()))
+                && gap.extendTo(term.loop().now());
     }
 
     private boolean isRedefined() {
@@ -250,6 +273,7 @@ final class EpochDriver {
 
     private void runWrites() {
         writesTakenAt = term.loop().now();
+        gap.close(writesTakenAt);
         workOfUpTo(
                         caughtUp
                                 ? pace.rowsToTake(term.ledger().rowsAfter(point))
@@ -285,15 +309,21 @@ final class EpochDriver {
         run(work, order, forFills, Optional.empty());
     }
 
-    private void run(Ledger.Work work, BuildOrder order, boolean forFills, Optional<Stamp> stamp) {
+    private void run(Ledger.Work work, BuildOrder wanted, boolean forFills, Optional<Stamp> stamp) {
         busy = true;
+        List<MigrationBuild> missing = builds.stream()
+                .filter(build -> build.missesEpoch(point, work.writes().end()))
+                .toList();
+        var behind = new TreeSet<BackfillId>();
+        missing.forEach(build -> behind.addAll(build.fallBehind()));
+        BuildOrder order = wanted.leavingBehind(behind);
         fills.ifPresent(driver -> driver.epochStarted(order));
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
-        failures.epochStarted(point, work.writes());
-        if (!order.agreed().computed().isEmpty()) {
-            failures.attaching(work.writes().end());
-        }
+        failures.epochStarted(
+                point,
+                work.writes(),
+                missing.stream().map(MigrationBuild::migration).toList());
         loadFeed.taken(work.writes());
         Optional<Supplier<byte[]>> dataflow =
                 unsent || !twins.equals(work.twins()) ? Optional.of(dataflows.send(work.dataflow())) : Optional.empty();
@@ -359,7 +389,7 @@ final class EpochDriver {
         return builds.stream()
                 .filter(build -> build.isOf(running))
                 .findFirst()
-                .orElseGet(() -> new MigrationBuild(running, term.ledger().committed(), scanMarks));
+                .orElseGet(() -> new MigrationBuild(running, term.ledger().committed(), scanMarks, catchUps));
     }
 
     private void finish(Ledger.Work work, List<EpochReport> reports) {

@@ -18,10 +18,10 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.protocol.EpochFailure;
-import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
@@ -38,8 +38,8 @@ import org.slf4j.event.Level;
 
 /**
  * Sees to it that an epoch which failed is not simply run again, to fail in the same way. It tries in turn: shorter
- * epochs, building in bulk what was to be patched, restarting or rolling back the migration whose stores are to blame,
- * and setting the live ones aside.
+ * epochs, building in bulk what was to be patched, letting the migration whose stores are to blame fall behind, restarting
+ * it or rolling it back, and setting the live ones aside.
  *
  * <p>A node that runs out of memory says afterwards which stores it was computing. Where other faults strike may be chance, so that counts
  * only if no epoch can finish, and a migration waits to drop or redefine the views of those very stores.
@@ -65,8 +65,8 @@ final class EpochFailureHandler {
 
     private static final int GENERATIONS_OF_AN_UNSEEN_STALL = 15;
 
-    /** A slice has part of a transaction that is too large for one epoch. */
-    private record Epoch(CommitPoint from, CommitPoint to, List<Portion> writes, long rowsWritten, boolean isSlice) {
+    /** A slice has part of a transaction that is too large for one epoch. {@code missedBy} has the migrations that did not take its writes. */
+    private record Epoch(CommitPoint from, CommitPoint to, List<Long> missedBy, long rowsWritten, boolean isSlice) {
         long transactions() {
             return to.position() - from.position();
         }
@@ -74,7 +74,7 @@ final class EpochFailureHandler {
 
     private final LeaderTerm term;
     private final FullDisks fullDisks;
-    private final DeferredWrites deferred;
+    private final CatchUps catchUps;
     private final Deaths deaths = new Deaths();
     private final Splits splits = new Splits();
 
@@ -93,8 +93,8 @@ final class EpochFailureHandler {
 
     private boolean endingStall;
 
-    EpochFailureHandler(LeaderTerm term, FullDisks fullDisks, DeferredWrites deferred) {
-        this.deferred = deferred;
+    EpochFailureHandler(LeaderTerm term, FullDisks fullDisks, CatchUps catchUps) {
+        this.catchUps = catchUps;
         this.term = term;
         this.fullDisks = fullDisks;
     }
@@ -107,15 +107,10 @@ final class EpochFailureHandler {
         awaitingPlan.remove(migration);
     }
 
-    void epochStarted(CommitPoint from, Stretch writes) {
-        running = Optional.of(new Epoch(
-                from, writes.end(), writes.portions(), writes.rows(), withinTransaction || !writes.endsTransaction()));
+    void epochStarted(CommitPoint from, Stretch writes, List<Long> missedBy) {
+        running = Optional.of(
+                new Epoch(from, writes.end(), missedBy, writes.rows(), withinTransaction || !writes.endsTransaction()));
         withinTransaction = !writes.endsTransaction();
-    }
-
-    /** The epoch that ends at this point attaches a backfill. */
-    void attaching(CommitPoint point) {
-        deferred.attaching(point);
     }
 
     void epochEnded() {
@@ -176,22 +171,38 @@ final class EpochFailureHandler {
     private CompletableFuture<?> overran(List<StoreId> stores, EpochFailure.Overrun failure, Epoch epoch) {
         failedEpochs = 0;
         if (failure.inBackfill()) {
-            return cannotGoOn(
-                    stores, SetAside.Cause.TOO_LARGE, failure.whyIndivisible().orElse("one row " + TOO_MUCH));
+            String why = failure.whyIndivisible().orElse("one row " + TOO_MUCH);
+            // A change may need more memory than a build from nothing, so only the failure of that is final.
+            return buildingOn(stores).stream().anyMatch(catchUps::hasFallenBehind)
+                    ? blame(stores, SetAside.Cause.HEAVY_WRITE, why)
+                    : cannotGoOn(stores, SetAside.Cause.TOO_LARGE, why);
         }
         if (epoch.rowsWritten > 0 && failure.whyIndivisible().isEmpty() && split(epoch)) {
             return CompletableFuture.completedFuture(null);
         }
         String reason = "a write just before commit point %d %s".formatted(epoch.to.position(), TOO_MUCH);
-        return blameWrites(stores, reason, epoch.from, epoch.writes);
+        return blameWrites(stores, reason, epoch);
     }
 
-    private CompletableFuture<?> blameWrites(
-            List<StoreId> stores, String reason, CommitPoint from, List<Portion> suspects) {
-        buildingOn(stores).stream()
-                .filter(RunningMigration::canBeRequeued)
-                .forEach(current -> deferred.overwhelmed(current.migration(), stores, from, suspects));
-        return blame(stores, SetAside.Cause.HEAVY_WRITE, reason);
+    /** Falling behind is of no use to a migration that builds on a live store which is to blame, or that had missed the epoch already. */
+    private CompletableFuture<?> blameWrites(List<StoreId> stores, String reason, Epoch epoch) {
+        List<RunningMigration> losingSources =
+                buildingOn(stores.stream().filter(store -> !isBuilt(store)).toList());
+        var others = new ArrayList<>(stores);
+        var steps = new ArrayList<CompletableFuture<?>>();
+        for (RunningMigration current : buildingOn(stores)) {
+            if (catchUps.mayFallBehind(current)
+                    && !losingSources.contains(current)
+                    && !epoch.missedBy.contains(current.migration().id())) {
+                others.removeIf(store ->
+                        isBuilt(store) && current.migration().footprint().owns(store));
+                steps.add(catchUps.fallBehind(current, reason));
+            }
+        }
+        if (!others.isEmpty()) {
+            steps.add(blame(others, SetAside.Cause.HEAVY_WRITE, reason));
+        }
+        return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new));
     }
 
     /** For stores that their migrations cannot build as they were planned. */

@@ -56,7 +56,7 @@ public final class Generations {
     private final ColdNodes coldNodes;
     private final LeadKeeper lead;
     private final FullDisks fullDisks;
-    private final DeferredWrites deferred;
+    private final CatchUps catchUps;
     private final Set<NodeId> haveLed;
     private Optional<EpochDriver> running = Optional.empty();
     private final LostRows.Marks scanMarks = new LostRows.Marks();
@@ -81,8 +81,8 @@ public final class Generations {
         haveLed = new HashSet<>(term.state().generation().leaders());
         predecessorServesUntil = term.loop().now().plus(PREDECESSOR_SERVES_FOR);
         fullDisks = new FullDisks(term, roster);
-        deferred = new DeferredWrites(term);
-        failures = new EpochFailureHandler(term, fullDisks, deferred);
+        catchUps = new CatchUps(term);
+        failures = new EpochFailureHandler(term, fullDisks, catchUps);
     }
 
     /** Whether the published state is that of the running generation, so that reads will find it. */
@@ -177,7 +177,7 @@ public final class Generations {
         failures.watchForDeaths(roster.reports());
         failures.watchForStall(roster.reports());
         fullDisks.review();
-        deferred.review();
+        catchUps.review();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         running.flatMap(driver -> choice.slowAmong(leadersOf(driver), roster::isTooSlowToHandOver))
                 .ifPresent(node -> abandon(node + " is slow"));
@@ -198,8 +198,9 @@ public final class Generations {
         }
     }
 
-    public DeferredWrites deferredWrites() {
-        return deferred;
+    /** Somebody waits for this hold to catch up. */
+    public void hurry(RunningMigration hold) {
+        catchUps.hurry(hold);
     }
 
     /** Whether more writes would show too late, or make a failover take too long. */
@@ -299,7 +300,7 @@ public final class Generations {
                 workers.generation().members().size(),
                 from.id().number(),
                 from.point().position());
-        var driver = new EpochDriver(term, roster, workers, pace, failures, from, scanMarks);
+        var driver = new EpochDriver(term, roster, workers, pace, failures, catchUps, from, scanMarks);
         haveLed.addAll(leaders);
         running = Optional.of(driver);
         workers.record(

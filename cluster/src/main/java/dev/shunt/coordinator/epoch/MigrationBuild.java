@@ -13,6 +13,7 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.protocol.ToWorker.EpochReport;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,13 +32,27 @@ final class MigrationBuild {
     private final CommitPoint judgedFrom;
 
     private final LostRows lost;
+    private final CatchUps catchUps;
+
+    /** The backfills that this generation has seen attached. If one runs again, it is only to catch up. */
+    private final Set<BackfillId> attachedOnce = new HashSet<>();
+
+    private final Set<BackfillId> underWay = new HashSet<>();
+
+    /** Those under way that have missed writes, and so must run once more. */
+    private final Set<BackfillId> behind = new HashSet<>();
+
+    private boolean atWholePoint;
 
     private boolean backfillsDone;
 
     /** The backfills are done, and what they found has been judged. */
     private boolean filled;
 
-    MigrationBuild(RunningMigration running, CommitPoint committed, LostRows.Marks marks) {
+    private Optional<CommitPoint> filledAt = Optional.empty();
+
+    MigrationBuild(RunningMigration running, CommitPoint committed, LostRows.Marks marks, CatchUps catchUps) {
+        this.catchUps = catchUps;
         lost = new LostRows(marks, running.progress());
         atStart = running;
         backfills = BackfillId.allIn(running.plan().transition());
@@ -77,6 +92,38 @@ final class MigrationBuild {
         return !backfillsDone;
     }
 
+    /** The same, unless it must not begin to catch up yet. */
+    boolean hasWorkAt(CommitPoint point) {
+        return hasWorkLeft() && !missesEpoch(point, point);
+    }
+
+    /**
+     * Whether its stores are to miss the epoch between these points.
+     *
+     * <p>Safety: never once the ledger has it finished, or may come to by a checkpoint of this generation. A swap may then be logged at any time.
+     */
+    boolean missesEpoch(CommitPoint from, CommitPoint to) {
+        return !filled
+                && !atStart.progress().finished()
+                && (catchUps.standsStillAt(atStart, from) || (!from.covers(to) && catchUps.isOutpaced(atStart)));
+    }
+
+    /** For an epoch that it misses. Returns the backfills that the order must name. */
+    List<BackfillId> fallBehind() {
+        behind.addAll(underWay);
+        return backfills;
+    }
+
+    /** Whether it would miss the next writes, but could soon swap, or start a further stage, if those waited. */
+    boolean wantsAGapAt(CommitPoint point) {
+        if (!catchUps.isOutpaced(atStart) || !atWholePoint || catchUps.standsStillAt(atStart, point)) {
+            return false;
+        }
+        return filled
+                ? filledAt.equals(Optional.of(point))
+                : !awaitsWritesAfter(point) && behind.isEmpty() && attachedOnce.containsAll(underWay);
+    }
+
     /** The writes that its checks must see are best computed at once, while the first backfills run. */
     boolean awaitsWritesAfter(CommitPoint computed) {
         return !filled && (backfillsDone || !computed.covers(judgedFrom));
@@ -111,16 +158,18 @@ final class MigrationBuild {
                 && backfillsDone
                 && wholePoint.filter(point -> point.covers(judgedFrom)).isPresent();
         filled |= justFilled;
-        // What was judged once is not judged again after a failover, or that alone could end a hold.
-        Optional<String> obstacle = justFilled && !atStart.progress().finished()
+        filledAt = justFilled ? wholePoint : filledAt;
+        atWholePoint = wholePoint.isPresent();
+        // What was judged once is not judged again after a failover or a catch-up, or that alone could end a hold.
+        Optional<String> obstacle = justFilled && !atStart.progress().finished() && !atStart.isHeldButBehind()
                 ? atStart.migration().obstacle(live, failures)
                 : Optional.empty();
         obstacle.ifPresent(rollBack);
         var scans = new TreeMap<ScanId, ScanCount>();
-        reports.stream()
-                .map(EpochReport::builds)
-                .reduce(BuildStatus::and)
-                .ifPresent(status -> scans.putAll(status.scans()));
+        reports.stream().map(EpochReport::builds).reduce(BuildStatus::and).ifPresent(status -> {
+            scans.putAll(status.scans());
+            follow(status);
+        });
         scans.keySet().removeIf(scan -> !fills.contains(scan.fill()));
         lost.positions(scans);
         FillProgress progress =
@@ -134,6 +183,15 @@ final class MigrationBuild {
             progress = progress.then(progress(false, scanned, written));
         }
         return progress;
+    }
+
+    private void follow(BuildStatus status) {
+        underWay.removeAll(status.running());
+        attachedOnce.addAll(underWay);
+        attachedOnce.addAll(status.done());
+        underWay.clear();
+        backfills.stream().filter(status.running()::contains).forEach(underWay::add);
+        behind.retainAll(underWay);
     }
 
     private FillProgress progress(boolean finished, Map<Integer, Long> scanned, Map<Integer, Long> written) {

@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.PlanId;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;

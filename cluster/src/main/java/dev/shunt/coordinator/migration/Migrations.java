@@ -35,6 +35,11 @@ import java.util.concurrent.CompletableFuture;
 public final class Migrations {
     private static final Duration LONGEST_WATCH = Duration.ofMillis(500);
 
+    private static final Duration LONGEST_WAIT_FOR_A_CATCH_UP = Duration.ofSeconds(10);
+
+    /** It waits for its hold to catch up. */
+    private record Promotion(long migration, Duration since, CompletableFuture<Boolean> inTime) {}
+
     private record Watcher(long migration, Duration since, CompletableFuture<MigrationReport> report) {}
 
     private final LeaderTerm term;
@@ -44,6 +49,7 @@ public final class Migrations {
     private final SourceFills fills;
     private final RequestFence fence;
     private final List<Watcher> watchers = new ArrayList<>();
+    private final List<Promotion> promotions = new ArrayList<>();
     private final MigrationLog log;
 
     private final Map<Long, CommitPoint> judgedFrom = new HashMap<>();
@@ -100,6 +106,9 @@ public final class Migrations {
                     migration));
         }
         Journal journal = term.state().journal();
+        if (journal.running(migration).orElseThrow().isHeldButBehind()) {
+            return promoteOnceCaughtUp(request);
+        }
         Optional<Swaps.Finding> finding =
                 journal.running(migration).filter(_ -> !swaps.isBusy()).flatMap(ready -> swaps.check(ready, journal));
         if (finding.isEmpty()) {
@@ -141,6 +150,30 @@ public final class Migrations {
                         .thenApply(ApplyReply::of));
     }
 
+    private CompletableFuture<ApplyReply> promoteOnceCaughtUp(MigrationApi.Promote request) {
+        var waiting = new Promotion(request.migration(), term.loop().now(), new CompletableFuture<>());
+        promotions.add(waiting);
+        term.wake();
+        return waiting.inTime.thenCompose(inTime -> inTime
+                ? promote(request)
+                : CompletableFuture.completedFuture(refusal(
+                        "Migration %d stays held, as it is still catching up with a heavy write. Promote it again.",
+                        waiting.migration)));
+    }
+
+    /** The swap must be in the log before the next heavy write has failed its epoch, so this cannot wait for a timer. */
+    private void reviewPromotions(Journal journal) {
+        for (Promotion waiting : List.copyOf(promotions)) {
+            Optional<RunningMigration> behind =
+                    journal.running(waiting.migration).filter(RunningMigration::isHeldButBehind);
+            behind.ifPresent(generations::hurry);
+            if (behind.isEmpty() || term.loop().since(waiting.since).compareTo(LONGEST_WAIT_FOR_A_CATCH_UP) > 0) {
+                promotions.remove(waiting);
+                waiting.inTime.complete(behind.isEmpty());
+            }
+        }
+    }
+
     public void review() {
         Journal journal = term.state().journal();
         log.follow(journal);
@@ -148,6 +181,7 @@ public final class Migrations {
         spotChecks.review(journal, generations.isServing());
         judgedFrom.keySet().removeIf(migration -> journal.running(migration).isEmpty());
         swaps.review(journal);
+        reviewPromotions(journal);
         if (!swaps.isBusy() && journal.swapping().isEmpty()) {
             journal.running().stream()
                     .filter(running ->
@@ -196,6 +230,7 @@ public final class Migrations {
     }
 
     public void refuseAll() {
+        promotions.forEach(waiting -> waiting.inTime.completeExceptionally(LeaderTerm.notCoordinator()));
         watchers.forEach(watcher -> watcher.report.completeExceptionally(LeaderTerm.notCoordinator()));
     }
 

@@ -4,6 +4,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.PlanId;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.RunningMigration;

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.PlanId;
 import dev.shunt.coordinator.term.StepFailedException;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;

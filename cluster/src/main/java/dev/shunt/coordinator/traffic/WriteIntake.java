@@ -180,7 +180,7 @@ public final class WriteIntake {
     public void review() {
         acknowledgements.sendThoseThatShow();
         send();
-        if (!queue.stream().allMatch(this::isDeferred) && !term.ledger().hasLargeLoad()) {
+        if (!queue.isEmpty() && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
         if (!queue.isEmpty()
@@ -291,10 +291,7 @@ public final class WriteIntake {
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();
-            if (!copies.areKnown(next.part)
-                    || !next.isLeased.getAsBoolean()
-                    || isHeldBackByLargeLoad(next)
-                    || isDeferred(next)) {
+            if (!copies.areKnown(next.part) || !next.isLeased.getAsBoolean() || isHeldBackByLargeLoad(next)) {
                 continue;
             }
             Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);
@@ -328,13 +325,6 @@ public final class WriteIntake {
             }
         }
         return batch;
-    }
-
-    /** Others wait for a transaction that has been admitted, and for a load that has reserved its place. */
-    private boolean isDeferred(Waiting waiting) {
-        return !waiting.admitted
-                && waiting.part.load().map(this::isNewAndUnreserved).orElse(true)
-                && generations.deferredWrites().defers(waiting.part);
     }
 
     private boolean isHeldBackByLargeLoad(Waiting waiting) {
@@ -416,7 +406,6 @@ public final class WriteIntake {
     private void append(List<Waiting> batch, List<Step.Cleared> cleared) {
         List<WritePart> parts =
                 batch.stream().map(Waiting::part).map(copies::asCounted).toList();
-        parts.forEach(generations.deferredWrites()::taken);
         long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
         long filedRows = batch.stream().mapToLong(this::filedRows).sum();
         entriesInFlight++;

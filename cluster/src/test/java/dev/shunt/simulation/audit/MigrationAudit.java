@@ -53,6 +53,9 @@ public final class MigrationAudit implements Observer {
     /** Those that have had to begin again, and have not been reported as held since, with when they last began. */
     private final Map<Long, Long> restarting = new HashMap<>();
 
+    /** Those that have fallen behind, and have not been served since. */
+    private final Set<Long> behind = new HashSet<>();
+
     /** Those that only build views again which are set aside, as the cluster would do anyway. */
     private final Set<Long> mending = new HashSet<>();
 
@@ -130,6 +133,7 @@ public final class MigrationAudit implements Observer {
     boolean isUndisturbed(long migration) {
         return awaitingPromotion.contains(migration)
                 && !cancelled.contains(migration)
+                && reportedHeld.contains(migration)
                 && !restarting.containsKey(migration);
     }
 
@@ -143,7 +147,7 @@ public final class MigrationAudit implements Observer {
     }
 
     public void reported(MigrationReport report) {
-        if (report.phase() == Phase.HELD) {
+        if (report.phase() == Phase.HELD && !behind.contains(report.id())) {
             reportedHeld.add(report.id());
             restarting.remove(report.id(), report.startedAtMillis());
         }
@@ -304,6 +308,13 @@ public final class MigrationAudit implements Observer {
                 restarting.put(step.migration(), Long.MIN_VALUE);
                 anySetAside |= rebuilds.remove(step.migration());
             }
+            case Step.FallBehind step -> {
+                world.count("migration: falls behind");
+                world.check(expectedCauses.contains(SetAside.Cause.HEAVY_WRITE), "%s without cause", step);
+                behind.add(step.migration());
+                reportedHeld.remove(step.migration());
+            }
+            case Step.Publish step -> step.publication().held().forEach(behind::remove);
             case Step.PublishInterim _ ->
                 commit.before().journal().running().stream()
                         .filter(was -> !commit.after().journal().running().contains(was))

@@ -41,7 +41,7 @@ final class ScanPlan {
         Stream<StoreInput> inputs() {
             return backfill.backfill
                     .inputs()
-                    .filter(input -> Backfill.Pass.of(input).equals(pass()));
+                    .filter(input -> backfill.backfill.passOf(input).equals(pass()));
         }
     }
 
@@ -71,11 +71,20 @@ final class ScanPlan {
                 .max()
                 .orElseThrow();
         pieceSize = new PieceSize(program.sizes().bufferRows());
-        members.stream().flatMap(Member::inputs).forEach(input -> input.fill().ifPresent(fills::add));
+        if (isWhole()) {
+            members.stream()
+                    .flatMap(Member::inputs)
+                    .forEach(input -> input.fill().ifPresent(fills::add));
+        }
     }
 
     boolean isWhole() {
         return members.getFirst().pass().whole();
+    }
+
+    /** A catch-up does the upkeep that epochs would have done, and that needs no {@link ScanGrant} either. */
+    boolean isPaced() {
+        return !backfills.getFirst().backfill.catchesUp();
     }
 
     /** No epoch should wait for this. */

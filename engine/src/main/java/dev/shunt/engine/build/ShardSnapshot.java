@@ -11,7 +11,7 @@ import java.util.Map;
  * What one shard hands to a backfill that starts, or goes on after a failover. The backfill closes the two stores of runs.
  *
  * @param now the states of the stores that it reads, and of its own if it stops that, before the epoch in which it first started
- * @param before those of the stores that its held inputs read, when the migration began
+ * @param before those of the stores that its held inputs read, when the migration began or its store fell behind
  * @param temporaryRuns for runs that no checkpoint will hold
  */
 public record ShardSnapshot(

@@ -8,6 +8,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -21,6 +22,7 @@ import java.util.stream.Stream;
  * @param origins of its store and of the forks that its held inputs read, or none if some of those are not kept fresh. Forks start equal to
  *     their origins whenever they are made. So when this starts, its store is forked anew, and the held inputs are owed only what the
  *     forks above differ in from their origins, and none of the writes since the migration's start
+ * @param catchesUp whether the store has been built, and is owed only the changes that it has missed since
  */
 public record Backfill(
         BackfillId id,
@@ -28,11 +30,12 @@ public record Backfill(
         Set<StoreInput> held,
         List<Pass> passes,
         Set<BackfillId> awaited,
-        Map<StoreId, StoreId> origins) {
+        Map<StoreId, StoreId> origins,
+        boolean catchesUp) {
 
-    /** One way through a source, on each shard: through all its rows, or only those that differ from the migration's start. */
+    /** One way through a source, on each shard: through all its rows, or only those that differ from when its inputs were held. */
     public record Pass(Source source, boolean whole) {
-        public static Pass of(StoreInput input) {
+        private static Pass of(StoreInput input) {
             return new Pass(input.flow().source(), input.fill().isPresent());
         }
     }
@@ -49,7 +52,13 @@ public record Backfill(
                             .distinct()
                             .toList();
                     return new Backfill(
-                            debt.id(), target, debt.held(), passes, debt.awaited(), order.originsFor(target.store()));
+                            debt.id(),
+                            target,
+                            debt.held(),
+                            passes,
+                            debt.awaited(),
+                            order.originsFor(target.store()),
+                            false);
                 }))
                 .toList();
     }
@@ -67,6 +76,19 @@ public record Backfill(
     /** The stores whose live contents a transition would make stand still. A right plan has none. */
     public static List<StoreId> liveStoresHeld(Dataflow live, Dataflow transition) {
         return new BackfillOrder(transition.stores()).heldAmong(live.stores());
+    }
+
+    /** What follows if its store misses writes. All its inputs are then held, from the first epoch that it missed. */
+    public Backfill catchUp() {
+        List<Pass> differences = passes.stream()
+                .map(pass -> new Pass(pass.source, false))
+                .distinct()
+                .toList();
+        return new Backfill(id, target, inputs().collect(Collectors.toSet()), differences, awaited, Map.of(), true);
+    }
+
+    public Pass passOf(StoreInput input) {
+        return catchesUp ? new Pass(input.flow().source(), false) : Pass.of(input);
     }
 
     public StoreId store() {

@@ -17,4 +17,5 @@ public record BuildStep(
         BulkBuilder builder,
         Set<BackfillId> attaching,
         Set<BackfillId> starting,
+        Set<BackfillId> fallingBehind,
         BiConsumer<ShardId, Map<BackfillId, ShardSnapshot>> scans) {}

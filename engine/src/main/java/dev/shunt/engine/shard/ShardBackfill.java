@@ -9,7 +9,6 @@ import dev.shunt.engine.build.ShardSnapshot;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
-import dev.shunt.engine.program.StoreNode;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
@@ -38,6 +37,9 @@ import java.util.stream.Stream;
  * <p>The snapshot, the buffer and the runs of the saved ranges are all spaces of the shard's state. A shard that is opened again goes
  * on from the very same snapshot with the very same buffer, so the boundary between the two never moves. With no range saved, both
  * are garbage, and the backfill starts anew.
+ *
+ * <p>A store <em>falls behind</em> if an epoch's writes would be too much for it. Its inputs get no more changes, and a second snapshot keeps
+ * their sources as they last saw them. Once what ran has been attached, it waits again, for a {@linkplain Backfill#catchUp catch-up} from there.
  */
 public final class ShardBackfill {
     public enum Phase {
@@ -58,6 +60,10 @@ public final class ShardBackfill {
     private static final byte RANGES_SAVED = 1;
     private static final byte IS_ATTACHED = 2;
 
+    // Bits that may be added to the first two, from feature level 5 on.
+    private static final int CATCHES_UP = 4;
+    private static final int IS_BEHIND = 8;
+
     /** The cohort of all that are forked anew in one epoch. Afterwards each has one to itself. */
     private static final long FORKED_NOW = Long.MIN_VALUE;
 
@@ -67,7 +73,12 @@ public final class ShardBackfill {
     /** While it runs, this stays what it started as, to which its snapshot and its points belong. */
     private Backfill backfill;
 
-    private StoreNode.Derived target;
+    /** As the latest program has it. */
+    private Backfill planned;
+
+    /** Whether it has fallen behind since it started, so that its buffer ends there. */
+    private boolean behind;
+
     private Phase phase;
     private long cohort;
     private List<ScanPoint> points;
@@ -77,7 +88,7 @@ public final class ShardBackfill {
         this.backfill = backfill;
         this.state = state;
         buffer = new Space(backfill.store(), BUFFER + backfill.id().fill());
-        target = backfill.target();
+        planned = backfill;
         state.note(home(backfill.id())).ifPresentOrElse(this::restore, () -> {
             cohort = newCohort;
             heldStores().forEach(store -> state.put(before(store), state.traces(Space.of(store))));
@@ -87,6 +98,7 @@ public final class ShardBackfill {
 
     private void startAnew() {
         phase = Phase.WAITING;
+        behind = false;
         points = Collections.nCopies(backfill.passes().size(), ScanPoint.START);
         state.drop(home(backfill.id()));
         record(NOTHING_SAVED);
@@ -105,12 +117,19 @@ public final class ShardBackfill {
         return new Space(backfill.store(), FROZEN + backfill.id().fill() + " snapshot " + store.number());
     }
 
+    private Space lastSeen(StoreId store) {
+        return new Space(backfill.store(), FROZEN + backfill.id().fill() + " last seen " + store.number());
+    }
+
     public static boolean isOfABackfill(Space space) {
         return space.purpose().startsWith(FROZEN) || space.purpose().startsWith(BUFFER);
     }
 
+    /** Whether its store has been built, though it may have fallen behind since. */
     public static boolean isAttachedIn(StateReader state, BackfillId id) {
-        return state.note(home(id)).filter(note -> note[0] == IS_ATTACHED).isPresent();
+        return state.note(home(id))
+                .filter(note -> note[0] == IS_ATTACHED || (note[0] & CATCHES_UP) != 0)
+                .isPresent();
     }
 
     private Stream<StoreId> heldStores() {
@@ -121,10 +140,13 @@ public final class ShardBackfill {
         return storesOf(backfill.passes().stream().filter(pass -> !pass.whole()));
     }
 
+    private static Stream<StoreId> sourcesOf(Backfill backfill) {
+        return storesOf(backfill.passes().stream());
+    }
+
     private Stream<StoreId> snapshotStores() {
         return Stream.concat(
-                storesOf(backfill.passes().stream()),
-                backfill.stopsItsStore() ? Stream.of(backfill.store()) : Stream.empty());
+                sourcesOf(backfill), backfill.stopsItsStore() ? Stream.of(backfill.store()) : Stream.empty());
     }
 
     private static Stream<StoreId> storesOf(Stream<Backfill.Pass> passes) {
@@ -141,6 +163,9 @@ public final class ShardBackfill {
             snapshotStores().map(this::snapshot).forEach(all::add);
             all.add(buffer);
         }
+        if (behind) {
+            sourcesOf(planned).map(this::lastSeen).forEach(all::add);
+        }
         return all;
     }
 
@@ -152,6 +177,29 @@ public final class ShardBackfill {
         return phase;
     }
 
+    /** Whether epochs give its inputs their changes, for its buffer or its store. */
+    public boolean takesChanges() {
+        return phase != Phase.WAITING && !behind;
+    }
+
+    /** Comes before an epoch's writes. The backfills below it must fall behind in the same epoch. */
+    void fallBehind() {
+        if (phase == Phase.ATTACHED) {
+            awaitCatchUp(read(sourcesOf(planned), Space::of));
+        } else if (takesChanges()) {
+            sourcesOf(planned).forEach(store -> state.put(lastSeen(store), state.traces(Space.of(store))));
+            behind = true;
+            record(progressIn(state.note(home(id())).orElseThrow()));
+        }
+    }
+
+    private void awaitCatchUp(Map<StoreId, Map<String, Trace>> lastSeen) {
+        backfill = planned.catchUp();
+        heldStores().forEach(store -> state.put(before(store), lastSeen.get(store)));
+        cohort = ~id().number();
+        startAnew();
+    }
+
     public BackfillStart asStart() {
         return new BackfillStart(backfill, phase == Phase.SUSPENDED, forksAnew() ? FORKED_NOW : cohort);
     }
@@ -161,12 +209,16 @@ public final class ShardBackfill {
     }
 
     /** Takes the same backfill from another program. */
-    void recompiled(Backfill same) {
-        target = same.target();
+    void recompiled(Backfill next) {
+        boolean lacksSources = behind
+                && !sourcesOf(planned).toList().containsAll(sourcesOf(next).toList());
+        planned = next;
         if (phase == Phase.ATTACHED) {
             return;
         }
-        if (!heldStores().toList().containsAll(heldStoresOf(same).toList())
+        Backfill same = backfill.catchesUp() ? next.catchUp() : next;
+        if (lacksSources
+                || !heldStores().toList().containsAll(heldStoresOf(same).toList())
                 || same.stopsItsStore() != backfill.stopsItsStore()
                 || !Arrays.equals(
                         same.fills().sorted().toArray(),
@@ -203,7 +255,7 @@ public final class ShardBackfill {
         Function<StoreId, Map<String, Trace>> atFirst = store -> program.node(store)
                 .operator()
                 .adopt(state.traces(Space.of(backfill.origins().getOrDefault(store, store))));
-        state.put(target.space(), atFirst.apply(backfill.store()));
+        state.put(planned.target().space(), atFirst.apply(backfill.store()));
         heldStores().forEach(store -> state.put(before(store), atFirst.apply(store)));
         cohort = ~id().number();
         record(NOTHING_SAVED);
@@ -231,17 +283,22 @@ public final class ShardBackfill {
 
     /** Returns how many rows the store has gained. */
     long attach(BuiltRuns built, WorkContext work) {
-        Space own = target.space();
+        Space own = planned.target().space();
         Map<String, Trace> buffered = state.traces(buffer);
         try (RunStore runs = state.runs()) {
             Map<String, Trace> filled = built.isWholeState()
-                    ? target.operator().adopt(built.traces())
+                    ? planned.target().operator().adopt(built.traces())
                     : add(state.traces(own), built.traces(), runs, work);
             state.put(own, add(filled, buffered, runs, work));
         }
+        Map<StoreId, Map<String, Trace>> lastSeen = behind ? read(sourcesOf(planned), this::lastSeen) : Map.of();
         spaces().forEach(state::drop);
-        phase = Phase.ATTACHED;
-        record(IS_ATTACHED);
+        if (behind) {
+            awaitCatchUp(lastSeen);
+        } else {
+            phase = Phase.ATTACHED;
+            record(IS_ATTACHED);
+        }
         return built.rows() + BuiltRuns.rowsIn(buffered);
     }
 
@@ -252,7 +309,7 @@ public final class ShardBackfill {
         if (parts.isEmpty()) {
             return before;
         }
-        StoreOperator.Update update = target.operator().attach(before, parts, runs, work);
+        StoreOperator.Update update = planned.target().operator().attach(before, parts, runs, work);
         while (update.next() != null) {
             work.check();
         }
@@ -265,7 +322,7 @@ public final class ShardBackfill {
         out.writeByte(backfill.stopsItsStore() ? 1 : 0);
         backfill.inputs().forEach(input -> {
             out.writeInt(input.fill().orElse(-1));
-            out.writeVarLong(backfill.passes().indexOf(Backfill.Pass.of(input)));
+            out.writeVarLong(backfill.passes().indexOf(backfill.passOf(input)));
             input.flow().source().stores().forEach(store -> out.writeInt(store.number()));
         });
         return out.toByteArray();
@@ -273,7 +330,8 @@ public final class ShardBackfill {
 
     private void record(byte progress) {
         var out = new ByteWriter();
-        out.writeByte(progress);
+        int bits = (backfill.catchesUp() ? CATCHES_UP : 0) | (behind ? IS_BEHIND : 0);
+        out.writeByte(progress == IS_ATTACHED ? progress : progress | bits);
         out.writeLong(cohort);
         if (progress == RANGES_SAVED) {
             write(identity(), out);
@@ -285,6 +343,10 @@ public final class ShardBackfill {
         state.note(home(backfill.id()), out.toByteArray());
     }
 
+    private static byte progressIn(byte[] note) {
+        return (byte) (note[0] & ~(CATCHES_UP | IS_BEHIND));
+    }
+
     private void restore(byte[] note) {
         var in = new ByteReader(note, 1);
         cohort = in.readLong();
@@ -292,11 +354,13 @@ public final class ShardBackfill {
             phase = Phase.ATTACHED;
             return;
         }
+        backfill = (note[0] & CATCHES_UP) != 0 ? planned.catchUp() : planned;
         if (!heldStores().map(this::before).allMatch(state.heldSpaces()::contains)) {
             throw new IllegalStateException(backfill.id() + " was changed after it was planned");
         }
-        if (note[0] == RANGES_SAVED && Arrays.equals(read(in), identity())) {
+        if (progressIn(note) == RANGES_SAVED && Arrays.equals(read(in), identity())) {
             phase = Phase.SUSPENDED;
+            behind = (note[0] & IS_BEHIND) != 0;
             points = new ArrayList<>();
             while (in.hasRemaining()) {
                 points.add(new ScanPoint(read(in), in.readVarLong()));

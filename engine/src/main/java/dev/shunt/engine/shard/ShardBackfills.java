@@ -82,6 +82,9 @@ public final class ShardBackfills {
             if (step.starting().contains(own.id())) {
                 snapshots.put(own.id(), own.start(program));
             }
+            if (step.fallingBehind().contains(own.id())) {
+                own.fallBehind();
+            }
         }
         if (!snapshots.isEmpty()) {
             step.scans().accept(shard, snapshots);
@@ -91,7 +94,7 @@ public final class ShardBackfills {
 
     /** Whether the inputs that a store's backfill owes are to be given their changes. */
     boolean wantsChanges(StoreNode.Derived store) {
-        return backfills.get(store.index()).phase() != ShardBackfill.Phase.WAITING;
+        return backfills.get(store.index()).takesChanges();
     }
 
     /** Takes an epoch's changes of those inputs, and returns the ones that the store is to apply now. */
