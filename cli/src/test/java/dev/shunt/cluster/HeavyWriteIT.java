@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.StatusApi;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.testing.LocalCluster;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -54,11 +56,42 @@ class HeavyWriteIT {
         }
     }
 
-    private void updateAHotRow() throws Exception {
+    @Test
+    @Timeout(300)
+    void aHoldCatchesUpWithOneAndDoesNotBeginAgain(@TempDir Path folder) throws Exception {
+        try (var started = LocalCluster.start(folder, 1, "--shards", "2", "--memory", "1g")) {
+            cluster = started;
+            cluster.apply(TABLES);
+            try (Connection connection = cluster.connect(0)) {
+                sql = connection.createStatement();
+                insertSalesOfOneShop();
+                long began = cluster.apply(TABLES + SPEND, "--hold").startedAtMillis();
+
+                sql.execute("UPDATE shops SET region = 2; INSERT INTO sales VALUES (-1, 1); FLUSH");
+
+                assertThat(cluster.status().migration().orElseThrow())
+                        .returns(Phase.HELD, MigrationReport::phase)
+                        .returns(began, MigrationReport::startedAtMillis);
+                LocalCluster.Result promotion;
+                do {
+                    promotion = cluster.shunt("promote");
+                } while (promotion.err().contains("still catching up"));
+                assertThat(promotion.exit()).as(promotion.err()).isZero();
+                assertThat(valueOf(SUMMARY)).isEqualTo("2-2:" + (SALES + 1));
+                assertThat((Throwable) sql.getWarnings()).isNull();
+            }
+        }
+    }
+
+    private void insertSalesOfOneShop() throws SQLException {
         sql.execute("INSERT INTO shops VALUES (1, 1)");
         for (int first = 0; first < SALES; first += 20_000) {
             sql.execute("INSERT INTO sales VALUES " + rows(first, 20_000) + "; FLUSH");
         }
+    }
+
+    private void updateAHotRow() throws Exception {
+        insertSalesOfOneShop();
         assertThat(cluster.status().setAside()).as("after ordinary writes").isEmpty();
 
         sql.execute("UPDATE shops SET region = 2");

@@ -41,23 +41,17 @@ class BufferedWritesTest implements Observer {
     private boolean isScanningOrders;
     private boolean hasSavedARange;
     private Predicate<StoreId> overwhelmed = _ -> false;
-    private List<StoreId> overwhelmedInEveryTry = List.of();
+    private Predicate<StoreId> overwhelmedInEveryTry = _ -> false;
     private int lastCustomer = 1_000;
 
     @Test
     void aMigrationOutlastsAnyNumberOfThem() {
         start(Definition.PLAIN);
-        // For a short build, the third would be kept waiting.
         rehearsal.enlargeSamples(_ -> true, 1e6);
         MigrationReport begun = begin(Change.GREEN.target());
 
-        while (count(Step.Requeue.class) < 5) {
-            writeDuringTheBackfill(this::isBuilt);
-            awaitTheEndOfTheTry();
-            assertThat(steps).noneMatch(Step.RollBack.class::isInstance);
-        }
-
-        assertIsDone(begun);
+        awaitAScanOfOrders();
+        assertOutlastsWrites(begun, this::isBuilt);
     }
 
     @Test
@@ -65,7 +59,7 @@ class BufferedWritesTest implements Observer {
         start(Definition.PLAIN);
         MigrationReport begun = begin(Change.GREEN.target());
 
-        for (int write = 0; count(Step.Requeue.class) < 2; write++) {
+        for (int write = 0; count(Step.FallBehind.class) < 2; write++) {
             assertThat(write).isLessThan(10);
             writeDuringTheBackfill(this::isBuilt);
             awaitTheEndOfTheTry();
@@ -74,7 +68,7 @@ class BufferedWritesTest implements Observer {
         world.runUntil(
                 "the end of the try", LONG_ENOUGH, () -> journal().running().isEmpty());
 
-        assertThat(steps).filteredOn(Step.Requeue.class::isInstance).hasSize(2);
+        assertThat(steps).filteredOn(Step.FallBehind.class::isInstance).hasSize(2);
         assertIsDone(begun);
     }
 
@@ -91,7 +85,7 @@ class BufferedWritesTest implements Observer {
 
         rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
         awaitTheEndOfTheTry();
-        while (count(Step.Requeue.class) == 0) {
+        while (count(Step.FallBehind.class) == 0) {
             writeDuringTheBackfill(this::isBuilt);
             awaitTheEndOfTheTry();
         }
@@ -109,10 +103,10 @@ class BufferedWritesTest implements Observer {
                 .get("by_customer")
                 .stores()
                 .toList();
-        overwhelmedInEveryTry = live;
+        overwhelmedInEveryTry = live::contains;
         write();
         world.runUntil("the view set aside", Calm.PATIENCE, () -> !setAside().isEmpty());
-        overwhelmedInEveryTry = List.of();
+        overwhelmedInEveryTry = _ -> false;
 
         writeDuringTheBackfill(this::isBuilt);
         awaitTheEndOfTheTry();
@@ -125,12 +119,8 @@ class BufferedWritesTest implements Observer {
     void aPatchThatCannotBePlannedInBulkOutlastsThem() {
         MigrationReport begun = beginAPatchBesideARebuild();
 
-        while (count(Step.Requeue.class) < 5) {
-            writeDuringTheBackfill(store -> isBuilt(store) && isPatched(store));
-            awaitTheEndOfTheTry();
-        }
-
-        assertIsDone(begun);
+        awaitAScanOfOrders();
+        assertOutlastsWrites(begun, store -> isBuilt(store) && isPatched(store));
     }
 
     @Test
@@ -139,15 +129,23 @@ class BufferedWritesTest implements Observer {
         rehearsal.enlargeSamples(_ -> true, 1e6);
         MigrationReport begun = begin(Change.FORK.target());
 
-        // Those stores take changes only once their own backfills have started.
-        while (count(Step.Requeue.class) < 4) {
-            assertThat(journal().history().find(begun.id())).isEmpty();
-            overwhelmed = store -> isBuilt(store) && !isPatched(store);
-            write();
-            world.runFor(Duration.ofMillis(500));
-        }
+        assertOutlastsWrites(begun, store -> isBuilt(store) && !isPatched(store));
+    }
 
-        assertThat(steps).noneMatch(Step.Replan.class::isInstance);
+    @Test
+    void aRebuildOutlastsThem() {
+        assertOutlastsWrites(beginAPatchBesideARebuild(), this::isBuilt);
+    }
+
+    /** Every write is too much for those stores, until the migration has ended. */
+    private void assertOutlastsWrites(MigrationReport begun, Predicate<StoreId> isTooMuch) {
+        Duration deadline = world.now().plus(LONG_ENOUGH);
+        overwhelmedInEveryTry = isTooMuch;
+        while (journal().history().find(begun.id()).isEmpty()) {
+            assertThat(world.now()).isLessThan(deadline);
+            write();
+            world.runFor(Duration.ofMillis(100));
+        }
         assertIsDone(begun);
     }
 
@@ -173,7 +171,7 @@ class BufferedWritesTest implements Observer {
 
     @Override
     public boolean overwhelms(StoreId store) {
-        return overwhelmed.test(store) || overwhelmedInEveryTry.contains(store);
+        return overwhelmed.test(store) || overwhelmedInEveryTry.test(store);
     }
 
     @Override
@@ -190,7 +188,7 @@ class BufferedWritesTest implements Observer {
 
     /** If the failed epoch is only split, a backfill that has saved nothing starts anew after it, with no other step. */
     private static boolean endsATry(Step step) {
-        return step instanceof Step.Requeue
+        return step instanceof Step.FallBehind
                 || step instanceof Step.RollBack
                 || step instanceof Step.Replan
                 || step instanceof Step.StartGeneration;
@@ -258,7 +256,9 @@ class BufferedWritesTest implements Observer {
         assertThat(world.await("its end", LONG_ENOUGH, cluster.operator.follow(begun))
                         .phase())
                 .isEqualTo(Phase.DONE);
-        assertThat(steps).anyMatch(Step.Requeue.class::isInstance);
+        assertThat(steps)
+                .anyMatch(Step.FallBehind.class::isInstance)
+                .noneMatch(step -> step instanceof Step.Requeue || step instanceof Step.Replan);
         Calm.settle(cluster, CompletableFuture.completedFuture(null));
     }
 

@@ -144,7 +144,7 @@ final class RandomRun {
         return world;
     }
 
-    /** All writes, or all loads, are too much for what migrations build, so that writers have to wait for those. */
+    /** All writes, or all loads, are too much for what migrations build, so that those have to catch up. */
     static World withOutpacedMigrations(long seed) {
         var world = new World(seed);
         Setup drawn = Setup.draw(world);

@@ -87,6 +87,23 @@ class RestartsTest implements Observer {
 
     /** The version stays the same, so every gateway must notice that the hold has other stores. */
     @Test
+    void aHoldThatBeginsAgainIsReadFromItsNewStores() {
+        start(Change.GREEN);
+        long hold = hold(Change.GREEN);
+        long version = journal().live().number();
+
+        beginAgain(hold);
+        world.runUntil(
+                "the hold give way",
+                Calm.PATIENCE,
+                () -> journal().running(hold).isEmpty());
+        awaitHeld(hold);
+
+        assertThat(journal().live().number()).isEqualTo(version);
+        readAndPromote(hold);
+    }
+
+    @Test
     void aHoldOutlastsAWriteThatIsTooMuchForItAlone() {
         start(Change.GREEN);
         long hold = hold(Change.GREEN);
@@ -97,10 +114,15 @@ class RestartsTest implements Observer {
         write();
 
         world.runUntil(
-                "the hold give way",
+                "the hold fall behind",
                 Calm.PATIENCE,
-                () -> journal().running(hold).isEmpty());
-        awaitHeld(hold);
+                () -> cluster.state().published().held().isEmpty());
+        overwhelmed = _ -> false;
+        world.runUntil(
+                "it catch up",
+                Calm.PATIENCE,
+                () -> cluster.state().published().held().contains(hold));
+        assertThat(steps).noneMatch(Step.Requeue.class::isInstance);
         assertThat(journal().live().number()).isEqualTo(version);
         readAndPromote(hold);
     }
@@ -125,9 +147,7 @@ class RestartsTest implements Observer {
         world.runUntil(
                 "its beginning", Calm.PATIENCE, () -> !journal().running().isEmpty());
 
-        cluster.log.replay(new Entry(
-                cluster.log.term(),
-                new Step.Requeue(rehearsal.migration().id(), "it changes too many of its rows", 0)));
+        beginAgain(rehearsal.migration().id());
 
         assertThat(rehearsal
                         .await(cluster.operator.follow(rehearsal.await(begun).orElseThrow()))
@@ -219,7 +239,12 @@ class RestartsTest implements Observer {
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
     }
 
-    /** The writes are too much for what it builds or builds on, and its own work is not. */
+    private void beginAgain(long migration) {
+        cluster.log.replay(
+                new Entry(cluster.log.term(), new Step.Requeue(migration, "it changes too many of its rows", 0)));
+    }
+
+    /** The writes are too much for live stores that it builds on. A rebuild has none, and begins again only before feature level 5. */
     private MigrationReport beginAndOverwhelm(Change change) {
         var begun = cluster.operator.begin(change.target());
         world.runUntil(
@@ -229,6 +254,7 @@ class RestartsTest implements Observer {
                     "a frontier with its freeze",
                     Calm.PATIENCE,
                     () -> cluster.state().published().freeze().isPresent());
+            beginAgain(rehearsal.migration().id());
         }
         var footprint = rehearsal.migration().footprint();
         overwhelmed = store -> !journal().running().isEmpty() && footprint.owns(store);

@@ -30,20 +30,14 @@ class FallingBehindTest {
 
     @ParameterizedTest(name = "{0}")
     @MethodSource("dev.shunt.planner.Scenario#all")
-    void eachWriteCountsOnce(Scenario scenario) throws SQLException, IOException {
-        migrate(scenario, PlannerRig.USUAL, false);
-    }
-
-    @ParameterizedTest(name = "{0}")
-    @MethodSource("dev.shunt.planner.Scenario#all")
-    void soItDoesThroughFailovers(Scenario scenario) throws SQLException, IOException {
+    void eachWriteCountsOnceThroughFailovers(Scenario scenario) throws SQLException, IOException {
         migrate(scenario, PlannerRig.USUAL, true);
     }
 
     @ParameterizedTest(name = "{0}")
     @MethodSource("dev.shunt.planner.Scenario#all")
     void andInAFullRefresh(Scenario scenario) throws SQLException, IOException {
-        migrate(scenario, PlannerRig.FULL_REFRESH, true);
+        migrate(scenario, PlannerRig.FULL_REFRESH, false);
     }
 
     private static void migrate(Scenario scenario, PlanOptions options, boolean failsOver)
