@@ -132,6 +132,23 @@ class BufferedWritesTest implements Observer {
         assertOutlastsWrites(begun, store -> isBuilt(store) && !isPatched(store));
     }
 
+    /** Shorter epochs would pass, but only because the replay begins before the backfill did. */
+    @Test
+    void noEpochIsSplitForABuild() {
+        start(Definition.PLAIN);
+        MigrationReport begun = begin(Change.GREEN.target());
+        long generations = count(Step.StartGeneration.class);
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch && count(Step.FallBehind.class) == 0
+                ? Duration.ofMillis(300)
+                : Duration.ZERO);
+
+        assertOutlastsWrites(begun, this::isBuilt);
+
+        assertThat(count(Step.StartGeneration.class) - generations)
+                .as("replays")
+                .isEqualTo(count(Step.FallBehind.class));
+    }
+
     @Test
     void aRebuildOutlastsThem() {
         assertOutlastsWrites(beginAPatchBesideARebuild(), this::isBuilt);

@@ -177,32 +177,44 @@ final class EpochFailureHandler {
                     ? blame(stores, SetAside.Cause.HEAVY_WRITE, why)
                     : cannotGoOn(stores, SetAside.Cause.TOO_LARGE, why);
         }
-        if (epoch.rowsWritten > 0 && failure.whyIndivisible().isEmpty() && split(epoch)) {
-            return CompletableFuture.completedFuture(null);
-        }
         String reason = "a write just before commit point %d %s".formatted(epoch.to.position(), TOO_MUCH);
-        return blameWrites(stores, reason, epoch);
-    }
-
-    /** Falling behind is of no use to a migration that builds on a live store which is to blame, or that had missed the epoch already. */
-    private CompletableFuture<?> blameWrites(List<StoreId> stores, String reason, Epoch epoch) {
-        List<RunningMigration> losingSources =
-                buildingOn(stores.stream().filter(store -> !isBuilt(store)).toList());
-        var others = new ArrayList<>(stores);
+        List<RunningMigration> able = ableToFallBehind(stores, epoch);
+        // Shorter epochs prove nothing of a build: the replay may start before its backfills did, and so spare it the
+        // write.
+        List<RunningMigration> building = able.stream()
+                .filter(current -> !current.progress().finished() || catchUps.isOutpaced(current))
+                .toList();
+        boolean isSplit = !notBuiltBy(building, stores).isEmpty()
+                && epoch.rowsWritten > 0
+                && failure.whyIndivisible().isEmpty()
+                && split(epoch);
         var steps = new ArrayList<CompletableFuture<?>>();
-        for (RunningMigration current : buildingOn(stores)) {
-            if (catchUps.mayFallBehind(current)
-                    && !losingSources.contains(current)
-                    && !epoch.missedBy.contains(current.migration().id())) {
-                others.removeIf(store ->
-                        isBuilt(store) && current.migration().footprint().owns(store));
-                steps.add(catchUps.fallBehind(current, reason));
-            }
-        }
-        if (!others.isEmpty()) {
+        (isSplit ? building : able).forEach(current -> steps.add(catchUps.fallBehind(current, reason)));
+        List<StoreId> others = notBuiltBy(able, stores);
+        if (!isSplit && !others.isEmpty()) {
             steps.add(blame(others, SetAside.Cause.HEAVY_WRITE, reason));
         }
         return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new));
+    }
+
+    /** It is of no use to a migration that builds on a live store which is to blame, or that had missed the epoch already. */
+    private List<RunningMigration> ableToFallBehind(List<StoreId> blamed, Epoch epoch) {
+        List<RunningMigration> losingSources =
+                buildingOn(blamed.stream().filter(store -> !isBuilt(store)).toList());
+        return buildingOn(blamed).stream()
+                .filter(catchUps::mayFallBehind)
+                .filter(current -> !losingSources.contains(current)
+                        && !epoch.missedBy.contains(current.migration().id()))
+                .toList();
+    }
+
+    private List<StoreId> notBuiltBy(List<RunningMigration> migrations, List<StoreId> stores) {
+        return stores.stream()
+                .filter(store -> !isBuilt(store)
+                        || migrations.stream()
+                                .noneMatch(current ->
+                                        current.migration().footprint().owns(store)))
+                .toList();
     }
 
     /** For stores that their migrations cannot build as they were planned. */
