@@ -43,3 +43,31 @@ A hold stays `HELD`, but is not served until it is finished again. Its checks ar
 `Step.FallBehind` and `BuildOrder.fallingBehind` are `@Since(5)`, and the coordinator uses neither below that level. Two new bits in a backfill's note, and the spaces of the kept snapshot, are written only on such an order.
 The ledger's other changes concern a hold that is not finished, which only the new step can make. So a log of `b213ac10` replays to the same state.
 Until the level is raised, a heavy write makes a migration begin again as before, and no writer is held for it.
+
+## A wrong guess
+The first form split a failed epoch before it blamed anybody, as is done for live views. All simulations passed. On three real nodes, with a heavy write every 3 s, eight generations ended
+and the migration never fell behind. Each replay began at a checkpoint from before the backfill, so the write passed, and the work was lost all the same.
+Now no epoch is split for a build (`BufferedWritesTest.noEpochIsSplitForABuild`: 2 replays, and 14 before). One still is for a hold that is ready, whose checkpoint is whole.
+
+## What it costs
+- While heavy writes keep coming, all views may lag 4 s more, for at most half of the time. Before, the heavy writer waited for the whole build, or all writers of its table for 7 s.
+- Each time that a migration falls behind still costs all shards one replay: twice at first, and then once a minute. A hold pays it after each catch-up.
+- The kept snapshot holds old runs of the sources on disk. Neither that nor a catch-up's work is in the estimate.
+
+## Done
+All of the design. `DeferredWrites`, `WriteSample` and `WriteSize` are deleted.
+
+## Left
+- If every catch-up takes over 4 s and meets a further heavy write, the migration keeps its work but cannot swap until there is a lull. Such a view could not be kept fresh either.
+  Holding a rare heavy writer out of the log did end this case, at the price of K25. No test shows it, as a catch-up takes no simulated time.
+- A migration still begins again if the write also overwhelms a live store that it builds on, or a fork that has no backfill, or if a catch-up needs more memory than a node has. It can then pass its window.
+- A long catch-up can pass a window too.
+- The cluster's own rebuild of a view that is set aside, and the way back from a rebuild, do not catch up. They behave as before.
+- A catch-up's rows count as progress, so `apply` can show 99% for a while. Only the log says that a build is behind; `status` says so of a hold.
+
+## What was run
+- `FallingBehindTest`: each golden plan misses writes at random, with failovers and as a full refresh, and is compared with PostgreSQL.
+- `OutpacedTest`, `SetAsideRebuildsTest`, `BufferedWritesTest`, `RestartsTest`, `OverrunTest`, `CostlyLoadTest`, `WriteGapTest`, the two storms of heavy writes in `RandomFaultsTest`, and `HeavyWriteIT`.
+- Three nodes of 1 GB on two busy cores, in a single run: four views over 300,000 sales of one shop, which was updated every 0.5 s. The migration fell behind twice, and was live in 24 s.
+  No write took over 0.4 s, the slowest `FLUSH` took 7.6 s, and `verify` found all views right.
+- Not run: a cluster of mixed releases, and the loss of a real node in mid-catch-up.

@@ -5,7 +5,7 @@ the write. If the next one always came before the build had ended, it began agai
 
 **Cause.** Only a backfill can take such a write, and nothing kept the next one away.
 
-**Fix.** From a migration's second restart on, `DeferredWrites` keeps transactions like the heavy one out of the log until it has ended.
+**The first fix,** since replaced. From a migration's second restart on, `DeferredWrites` keeps transactions like the heavy one out of the log until it has ended.
 - A write's cost is not known before it is computed, so it is known by its table and its size: at least half the rows of the largest transaction of the failed epoch.
   Only tables above the overwhelmed stores count, and never the clock's.
 - The failed epoch has ordinary writes too. So a size counts only if under a fifth of the last 1,000 transactions would wait. Each further restart can add to these.
@@ -30,8 +30,16 @@ snapshot takes back writes that readers of the old view have seen. Rolling back 
 **Cost.** The heavy writer, and others like it, wait for the whole build, and get `40001` every two minutes. All writers of a table may wait for 7 s.
 The new view is still set aside by the next such write once it is live. No format changes.
 
-**Still open.** If the heavy writes are all of the ingest, look like the rest of it, or come from the same writer, a long build can end only if ingest stops for as long.
+**What that left open.** If the heavy writes are all of the ingest, look like the rest of it, or come from the same writer, a long build can end only if ingest stops for as long.
 That is the worse of the two, so it goes on beginning again (`OutpacedTest.itEndsBesideSuchIngestToo`, `itEndsTooIfThereAreNoOtherWrites`). Nobody waits for a hold, which may last for weeks, nor for the
 cluster's own rebuild, whose views say that they are catching up. A load that has reserved its place, and a transaction with the heavy rows beyond its first 512 kB, are not held back.
 The work that a restart loses cannot be foreseen, so it can still take a migration past its window (`SetAsideRebuildsTest.oneThatBeginsAgainEndsWithinItsWindow`).
 A rare writer of the same table and size waits with the heavy one if it has had no chance to pass. A deferred write keeps its gateway's later outcomes in the ledger, for up to two minutes.
+
+## The second fix (K18, K25, K44)
+**Found by** the audit of the promises (model-run), as the cases that were left open above.
+
+**Fix.** The hidden state misses the write, and [catches up](../catching-up-after-a-heavy-write.md). Nobody is kept out of the log. That entry has the costs, and what is left.
+
+**Tests.** The four cases of `OutpacedTest` that were expected to fail, `SetAsideRebuildsTest.oneThatBeginsAgainEndsWithinItsWindow`, `FallingBehindTest`, and
+`HeavyWriteIT.aHoldCatchesUpWithOneAndDoesNotBeginAgain`. The window's case used to log six restarts by itself. It now makes six heavy writes.

@@ -234,13 +234,22 @@ class OutpacedTest implements Observer {
     void norDoesOneWriterOfBothKinds() {
         // The build must outlast the wait, or its end would let the writer go before any limit did.
         cluster.network.chargeFor(request -> request instanceof ToWorker.GrantScans ? ofMillis(100) : Duration.ZERO);
+
+        assertThat(longestWaitOfAWriterOfBothKinds()).isLessThan(A_MOMENT);
+    }
+
+    @Test
+    void norIfTheBuildIsQuick() {
+        assertThat(longestWaitOfAWriterOfBothKinds()).isLessThanOrEqualTo(Rehearsal.FRESHNESS);
+    }
+
+    private Duration longestWaitOfAWriterOfBothKinds() {
         repeat(() -> world.chance(0.05) ? heavy(20) : ordinary("orders"), ofMillis(200), ordinaryWaits);
         begin(false);
         world.runFor(ofSeconds(40));
         over = true;
         world.runFor(Rehearsal.FRESHNESS);
-
-        assertThat(Collections.max(ordinaryWaits)).isLessThan(A_MOMENT);
+        return Collections.max(ordinaryWaits);
     }
 
     @Test

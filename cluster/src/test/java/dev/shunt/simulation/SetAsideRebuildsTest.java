@@ -197,6 +197,10 @@ class SetAsideRebuildsTest {
         long windowEnds = world.now().toMillis() + 50_000;
         Outpacing.begin(cluster, epoch -> epoch.writes().stream().anyMatch(writes -> writes.rows() > 0));
         for (int i = 0; i < 6; i++) {
+            world.runUntil(
+                    "it out of the queue",
+                    Calm.PATIENCE,
+                    () -> journal().queue().find(id).isEmpty());
             world.runFor(ofSeconds(5));
             rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000 + i, List.of(1, 90, 2), 1))));
             world.runFor(ofMillis(400));
