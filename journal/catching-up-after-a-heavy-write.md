@@ -37,6 +37,9 @@ A hold stays `HELD`, but is not served until it is finished again. Its checks ar
 - After one heavy write, the migration skips the log up to its end at that moment, and then takes writes as before.
 - A failed epoch costs all shards a return to the checkpoint, so frequent ones would leave no time to build. After a second within two minutes, it skips *every* epoch of writes for a minute.
 - It must then be level with the frontier at some moment, to swap. While only catch-ups run that have missed nothing, epochs of writes wait (`WriteGap`): for at most 4 s, and at most half of the time. Writes are still committed and acknowledged.
+- It works in rounds: no backfill starts while one that has missed writes is still running. Otherwise two catch-ups can take turns at being behind, and no gap ever opens.
+- If a gap was too short, the next round begins with a `WriterPause`. Transactions that resemble the failed epochs' by table and size stay out of the log for 7 s, the migration takes all others as usual, and a gap can follow.
+  If that fails too and the suspects are under a fifth of all transactions, they wait for the whole round, while other writes keep half their rate. They never wait over 7 s for a first backfill.
 - A hold that was ready rests before each catch-up, for a time that doubles up to 32 s, unless somebody promotes it.
 
 ## The rolling upgrade
@@ -54,12 +57,19 @@ Now no epoch is split for a build (`BufferedWritesTest.noEpochIsSplitForABuild`:
 - Each time that a migration falls behind still costs all shards one replay: twice at first, and then once a minute. A hold pays it after each catch-up.
 - The kept snapshot holds old runs of the sources on disk. Neither that nor a catch-up's work is in the estimate.
 
-## Done
-All of the design. `DeferredWrites`, `WriteSample` and `WriteSize` are deleted.
+## A catch-up that outlasts the gap
+If a heavy write comes during every catch-up, something has to give.
+
+| Option | Why, or why not |
+|---|---|
+| Wait for a lull | The first form did. It never ended beside a rare heavy writer, which `b213ac10` had held back |
+| Double the gap until it is long enough | Unrelated views would be stale for as long as a catch-up takes |
+| Swap, and set the new views aside | Their checks would be unjudged, and a fresh view would become unreadable |
+| **Pause the suspects for one round** | Chosen. Up to 11 s it breaks no promise. Beyond that only a rare heavy writer waits, and for a catch-up where it used to wait for a paced build |
 
 ## Left
-- If every catch-up takes over 4 s and meets a further heavy write, the migration keeps its work but cannot swap until there is a lull. Such a view could not be kept fresh either.
-  Holding a rare heavy writer out of the log did end this case, at the price of K25. No test shows it, as a catch-up takes no simulated time.
+- If every catch-up takes over 11 s, and the heavy writes are all of the ingest or look like the rest, the migration keeps its work but cannot swap until there is a lull (`OutpacedTest.itEndsThenToo`).
+  Such a view could not be kept fresh either.
 - A migration still begins again if the write also overwhelms a live store that it builds on, or a fork that has no backfill, or if a catch-up needs more memory than a node has. It can then pass its window.
 - A long catch-up can pass a window too.
 - The cluster's own rebuild of a view that is set aside, and the way back from a rebuild, do not catch up. They behave as before.

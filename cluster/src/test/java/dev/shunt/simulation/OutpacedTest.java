@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
@@ -17,6 +18,7 @@ import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import java.time.Duration;
@@ -33,6 +35,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every two seconds comes a load that is too much for what a migration builds, and that takes it far longer. */
 class OutpacedTest implements Observer {
@@ -292,6 +295,79 @@ class OutpacedTest implements Observer {
         world.runFor(ofSeconds(2));
 
         assertThat(journal().live().number()).isEqualTo(version);
+    }
+
+    /** The heavy writes are all of the ingest, look like the rest of it, or differ from it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 20})
+    void itEndsThoughEachCatchUpOutlastsAGap(int heavyRowsBesideOthers) {
+        eachOfItsTwoStagesTakes(ofSeconds(3));
+        if (heavyRowsBesideOthers == 0) {
+            repeat(() -> heavy(1), ofMillis(500), heavyWaits);
+        } else {
+            keepWriting("orders", heavyRowsBesideOthers);
+        }
+        begin(false);
+
+        runUntilItEnds();
+
+        assertThat(journal().history().find(migration)).as("its end").isPresent();
+        assertThat(longestWait(heavyWaits)).isLessThan(Rehearsal.FRESHNESS);
+        settle();
+    }
+
+    @Test
+    void onlyARareHeavyWriterWaitsForOneOfHalfAMinute() {
+        eachOfItsTwoStagesTakes(ofSeconds(15));
+        keepWriting("orders", 20);
+        begin(false);
+
+        runUntilItEnds();
+
+        assertThat(journal().history().find(migration)).as("its end").isPresent();
+        assertThat(longestWait(ordinaryWaits)).isLessThan(A_MOMENT);
+        assertThat(longestWait(heavyWaits)).isLessThan(ofSeconds(30).plus(A_MOMENT));
+        settle();
+    }
+
+    @Test
+    void ingestThatLooksLikeItDoesNot() {
+        eachOfItsTwoStagesTakes(ofSeconds(15));
+        keepWriting("orders", 1);
+        begin(false);
+
+        world.runFor(ofMinutes(2));
+
+        assertThat(longestWait(ordinaryWaits)).isBetween(A_MOMENT, Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A migration cannot draw level with heavy writes that are the ingest, if each catch-up outlasts a pause and a gap",
+            withExceptions = AssertionError.class)
+    void itEndsThenToo() {
+        eachOfItsTwoStagesTakes(ofSeconds(7));
+        repeat(() -> heavy(1), ofSeconds(1), heavyWaits);
+        begin(false);
+
+        runUntilItEnds();
+
+        assertThat(journal().history().find(migration)).as("its end").isPresent();
+    }
+
+    private void eachOfItsTwoStagesTakes(Duration time) {
+        world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.RunEpoch epoch && epoch.builds().advances()) {
+                    BuildStatus before = epoch.builds().agreed();
+                    if (before.computed().containsAll(before.running())) {
+                        cluster.network.stall(ToWorker.SHUFFLE, time);
+                    }
+                }
+            }
+        });
     }
 
     private void holdUntilItFallsBehind() {

@@ -239,9 +239,14 @@ final class EpochDriver {
 
     /** Whether writes that are due wait for a migration to catch up. */
     private boolean leavesAGap() {
-        return caughtUp
-                && builds.stream().anyMatch(build -> build.wantsAGapAt(point) && (build.isFilled() || wantsToFill()))
-                && gap.extendTo(term.loop().now());
+        List<MigrationBuild> wanting = builds.stream()
+                .filter(build -> caughtUp && build.wantsAGapAt(point) && (build.isFilled() || wantsToFill()))
+                .toList();
+        boolean waits = !wanting.isEmpty() && gap.extendTo(term.loop().now());
+        if (!waits && gap.isOpen()) {
+            wanting.forEach(MigrationBuild::gapWasTooShort);
+        }
+        return waits;
     }
 
     private boolean isRedefined() {

@@ -18,6 +18,7 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.protocol.EpochFailure;
+import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -66,7 +67,13 @@ final class EpochFailureHandler {
     private static final int GENERATIONS_OF_AN_UNSEEN_STALL = 15;
 
     /** A slice has part of a transaction that is too large for one epoch. {@code missedBy} has the migrations that did not take its writes. */
-    private record Epoch(CommitPoint from, CommitPoint to, List<Long> missedBy, long rowsWritten, boolean isSlice) {
+    private record Epoch(
+            CommitPoint from,
+            CommitPoint to,
+            List<Portion> writes,
+            List<Long> missedBy,
+            long rowsWritten,
+            boolean isSlice) {
         long transactions() {
             return to.position() - from.position();
         }
@@ -108,8 +115,13 @@ final class EpochFailureHandler {
     }
 
     void epochStarted(CommitPoint from, Stretch writes, List<Long> missedBy) {
-        running = Optional.of(
-                new Epoch(from, writes.end(), missedBy, writes.rows(), withinTransaction || !writes.endsTransaction()));
+        running = Optional.of(new Epoch(
+                from,
+                writes.end(),
+                writes.portions(),
+                missedBy,
+                writes.rows(),
+                withinTransaction || !writes.endsTransaction()));
         withinTransaction = !writes.endsTransaction();
     }
 
@@ -189,7 +201,8 @@ final class EpochFailureHandler {
                 && failure.whyIndivisible().isEmpty()
                 && split(epoch);
         var steps = new ArrayList<CompletableFuture<?>>();
-        (isSplit ? building : able).forEach(current -> steps.add(catchUps.fallBehind(current, reason)));
+        (isSplit ? building : able)
+                .forEach(current -> steps.add(catchUps.fallBehind(current, epoch.writes, stores, reason)));
         List<StoreId> others = notBuiltBy(able, stores);
         if (!isSplit && !others.isEmpty()) {
             steps.add(blame(others, SetAside.Cause.HEAVY_WRITE, reason));

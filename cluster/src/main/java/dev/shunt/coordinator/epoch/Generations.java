@@ -198,9 +198,8 @@ public final class Generations {
         }
     }
 
-    /** Somebody waits for this hold to catch up. */
-    public void hurry(RunningMigration hold) {
-        catchUps.hurry(hold);
+    public CatchUps catchUps() {
+        return catchUps;
     }
 
     /** Whether more writes would show too late, or make a failover take too long. */

@@ -23,6 +23,14 @@ import java.util.function.Consumer;
 
 /** How far one migration's backfills have come in this generation. Others may be building in the same epochs. */
 final class MigrationBuild {
+    enum Activity {
+        /** Some are still to run, and none does. */
+        BETWEEN_BACKFILLS,
+        /** Only catch-ups run, and they have missed nothing. */
+        CATCHING_UP,
+        OTHER
+    }
+
     private final RunningMigration atStart;
     private final List<BackfillId> backfills;
     private final Set<Integer> fills;
@@ -94,18 +102,22 @@ final class MigrationBuild {
 
     /** The same, unless it must not begin to catch up yet. */
     boolean hasWorkAt(CommitPoint point) {
-        return hasWorkLeft() && !missesEpoch(point, point);
+        return hasWorkLeft() && !(mayMissEpochs() && catchUps.standsStillAt(atStart, point));
     }
 
     /**
-     * Whether its stores are to miss the epoch between these points.
-     *
-     * <p>Safety: never once the ledger has it finished, or may come to by a checkpoint of this generation. A swap may then be logged at any time.
+     * Whether its stores are to miss the epoch between these points, in which none of its backfills starts either. One that is outpaced
+     * works in rounds: if two catch-ups took turns at being behind, it would never be level.
      */
     boolean missesEpoch(CommitPoint from, CommitPoint to) {
-        return !filled
-                && !atStart.progress().finished()
-                && (catchUps.standsStillAt(atStart, from) || (!from.covers(to) && catchUps.isOutpaced(atStart)));
+        return mayMissEpochs()
+                && (catchUps.standsStillAt(atStart, from)
+                        || (catchUps.isOutpaced(atStart) && !(from.covers(to) && behind.isEmpty())));
+    }
+
+    /** Safety: never once the ledger has it finished, or may come to by a checkpoint of this generation. A swap may then be logged at any time. */
+    private boolean mayMissEpochs() {
+        return !filled && !atStart.progress().finished();
     }
 
     /** For an epoch that it misses. Returns the backfills that the order must name. */
@@ -119,9 +131,18 @@ final class MigrationBuild {
         if (!catchUps.isOutpaced(atStart) || !atWholePoint || catchUps.standsStillAt(atStart, point)) {
             return false;
         }
-        return filled
-                ? filledAt.equals(Optional.of(point))
-                : !awaitsWritesAfter(point) && behind.isEmpty() && attachedOnce.containsAll(underWay);
+        return filled ? filledAt.equals(Optional.of(point)) : !awaitsWritesAfter(point) && activity() != Activity.OTHER;
+    }
+
+    void gapWasTooShort() {
+        catchUps.gapWasTooShort(atStart);
+    }
+
+    private Activity activity() {
+        if (backfillsDone || !behind.isEmpty() || !attachedOnce.containsAll(underWay)) {
+            return Activity.OTHER;
+        }
+        return underWay.isEmpty() ? Activity.BETWEEN_BACKFILLS : Activity.CATCHING_UP;
     }
 
     /** The writes that its checks must see are best computed at once, while the first backfills run. */
@@ -192,6 +213,7 @@ final class MigrationBuild {
         underWay.clear();
         backfills.stream().filter(status.running()::contains).forEach(underWay::add);
         behind.retainAll(underWay);
+        catchUps.follow(atStart, activity());
     }
 
     private FillProgress progress(boolean finished, Map<Integer, Long> scanned, Map<Integer, Long> written) {

@@ -23,6 +23,10 @@ final class WriteGap {
         return openedAt.filter(at -> now.minus(at).compareTo(LONGEST) < 0).isPresent();
     }
 
+    boolean isOpen() {
+        return openedAt.isPresent();
+    }
+
     /** An epoch takes the writes. */
     void close(Duration now) {
         openedAt.ifPresent(at -> nextFrom = Optional.of(now.plus(now.minus(at))));

@@ -166,7 +166,7 @@ public final class Migrations {
         for (Promotion waiting : List.copyOf(promotions)) {
             Optional<RunningMigration> behind =
                     journal.running(waiting.migration).filter(RunningMigration::isHeldButBehind);
-            behind.ifPresent(generations::hurry);
+            behind.ifPresent(generations.catchUps()::hurry);
             if (behind.isEmpty() || term.loop().since(waiting.since).compareTo(LONGEST_WAIT_FOR_A_CATCH_UP) > 0) {
                 promotions.remove(waiting);
                 waiting.inTime.complete(behind.isEmpty());

@@ -180,7 +180,7 @@ public final class WriteIntake {
     public void review() {
         acknowledgements.sendThoseThatShow();
         send();
-        if (!queue.isEmpty() && !term.ledger().hasLargeLoad()) {
+        if (!queue.stream().allMatch(this::isDeferred) && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
         if (!queue.isEmpty()
@@ -291,7 +291,10 @@ public final class WriteIntake {
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
             Waiting next = all.next();
-            if (!copies.areKnown(next.part) || !next.isLeased.getAsBoolean() || isHeldBackByLargeLoad(next)) {
+            if (!copies.areKnown(next.part)
+                    || !next.isLeased.getAsBoolean()
+                    || isHeldBackByLargeLoad(next)
+                    || isDeferred(next)) {
                 continue;
             }
             Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);
@@ -325,6 +328,13 @@ public final class WriteIntake {
             }
         }
         return batch;
+    }
+
+    /** Others wait for a transaction that has been admitted, and for a load that has reserved its place. */
+    private boolean isDeferred(Waiting waiting) {
+        return !waiting.admitted
+                && waiting.part.load().map(this::isNewAndUnreserved).orElse(true)
+                && generations.catchUps().defers(waiting.part);
     }
 
     private boolean isHeldBackByLargeLoad(Waiting waiting) {
@@ -406,6 +416,7 @@ public final class WriteIntake {
     private void append(List<Waiting> batch, List<Step.Cleared> cleared) {
         List<WritePart> parts =
                 batch.stream().map(Waiting::part).map(copies::asCounted).toList();
+        parts.forEach(generations.catchUps()::taken);
         long bytes = batch.stream().mapToLong(Waiting::reservation).sum();
         long filedRows = batch.stream().mapToLong(this::filedRows).sum();
         entriesInFlight++;

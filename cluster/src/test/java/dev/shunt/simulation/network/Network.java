@@ -7,6 +7,7 @@ import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Traffic;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,6 +38,7 @@ public final class Network {
     private final Map<NodeId, Pipe> inbound = new HashMap<>();
     private final Map<Route, Long> carried = new HashMap<>();
     private final List<Runnable> heldUp = new ArrayList<>();
+    private final Map<String, Duration> stalledUntil = new HashMap<>();
     private Function<Object, Duration> cost = _ -> Duration.ZERO;
 
     public Network(World world, Supplier<Weather> weather) {
@@ -90,6 +92,17 @@ public final class Network {
     /** From now on each request takes this much longer to carry out. */
     public void chargeFor(Function<Object, Duration> work) {
         cost = work;
+    }
+
+    /** Its requests are not handled before that much time has passed. */
+    public void stall(Endpoint<?, ?> endpoint, Duration time) {
+        stalledUntil.put(endpoint.name(), world.now().plus(time));
+    }
+
+    Duration delayOf(Endpoint<?, ?> endpoint) {
+        Duration left =
+                stalledUntil.getOrDefault(endpoint.name(), Duration.ZERO).minus(world.now());
+        return left.isNegative() ? Duration.ZERO : left;
     }
 
     Duration costOf(Object request) {

@@ -117,7 +117,7 @@ public final class SimulatedTransport implements Transport {
     /** Gives a request to its handler, as if it had just come in. */
     @SuppressWarnings("unchecked") // An endpoint's name stands for its types.
     public <Q, R> void receive(NodeId from, Endpoint<Q, R> endpoint, Q request, BiConsumer<R, Throwable> answer) {
-        thread.execute(() -> {
+        thread.schedule(network.delayOf(endpoint), () -> {
             CompletableFuture<R> reply = ((Handler<Q, R>) handlers.get(endpoint.name())).handle(from, request);
             world.tell(observer -> observer.handling(process, request, reply));
             Duration cost = network.costOf(request);
