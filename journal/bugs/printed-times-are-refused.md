@@ -8,7 +8,7 @@ It came in a report of the owner's.
 **Cause.** `DateTimeText` wants the year before the time, and only a space or a `T` between them.
 
 **Fix.** Where that reader refuses a literal, a parameter, a field of `COPY` or a source's value, `PrintedTimes` sorts its fields into date, time and zone, and it is read again.
-Of 77 forms that we tried, PostgreSQL reads 47, and we now agree on 42. We refuse a day of the year, a Julian day, and two that PostgreSQL misreads, such as `GMT+0100`, which it takes for 100 hours.
+Of 77 forms that we tried, PostgreSQL reads 48, and we now agree on 43. We refuse a day of the year, a Julian day, and two that PostgreSQL misreads, such as `GMT+0100`, which it takes for 100 hours.
 
 **What is left.** A cast of a text column reads only what it did. A row that failed under `b213ac10` is in a view's check, and not in its totals.
 A node that can read the text would retract it from totals that never had it. Raising `Semantics.VERSION` would have an old coordinator set all views aside

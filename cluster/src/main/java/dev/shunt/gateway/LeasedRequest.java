@@ -1,5 +1,6 @@
 package dev.shunt.gateway;
 
+import dev.shunt.value.SqlState;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.Lease;
 import dev.shunt.protocol.ToCoordinator;
@@ -33,7 +34,7 @@ final class LeasedRequest {
     }
 
     /**
-     * As {@link CoordinatorLink#attempt}, but waits for the reply, unless it is interrupted. Throws, with nothing more sent, once the client has gone.
+     * As {@link CoordinatorLink#attempt}, but waits for the reply, unless it is interrupted. Throws, with nothing more sent, once the client has gone or lost a right.
      * A try that has lapsed is repeated under a longer lease, so that a slow network only delays it.
      */
     <R> Optional<CompletableFuture<R>> attempt(
@@ -42,7 +43,9 @@ final class LeasedRequest {
             // In this order, a pause between the two uses the lease up.
             Optional<Lease> lease =
                     coordinator.clock().lease(ThreadLocalRandom.current().nextLong(), length);
-            requester.requireWaiting();
+            if (!isConfirmed()) {
+                return Optional.empty();
+            }
             Optional<CompletableFuture<R>> call = send.apply(lease);
             if (lease.isEmpty() || call.isEmpty()) {
                 return call;
@@ -92,8 +95,30 @@ final class LeasedRequest {
                 .clock()
                 .lease(held.id(), length)
                 .filter(lease ->
-                        lease.term() == held.term() && !requester.hasGone().getAsBoolean());
+                        lease.term() == held.term() && mayGoOn());
         var _ = coordinator.call(ToCoordinator.RENEW, next.orElseGet(held::revoked));
         return next.orElse(held);
+    }
+
+    /** False if no coordinator could confirm the client's rights. */
+    private boolean isConfirmed() {
+        try {
+            requester.requireWaiting();
+            return true;
+        } catch (SqlException failure) {
+            if (failure.state() != SqlState.CLUSTER_UNAVAILABLE) {
+                throw failure;
+            }
+            return false;
+        }
+    }
+
+    /** The try that is under way may have been committed, so only the next one can tell the client why not. */
+    private boolean mayGoOn() {
+        try {
+            return isConfirmed();
+        } catch (SqlException _) {
+            return false;
+        }
     }
 }

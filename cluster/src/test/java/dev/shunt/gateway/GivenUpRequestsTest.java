@@ -79,6 +79,27 @@ class GivenUpRequestsTest implements CallsOnly {
     }
 
     @Test
+    void norIsItRenewedOnceARightHasGone() {
+        var reply = new CompletableFuture<WriteResult>();
+        coordinator = request -> {
+            if (!(request instanceof Lease)) {
+                return reply;
+            }
+            reply.complete(new WriteResult.NotTaken(WriteResult.Reason.LAPSED));
+            return CompletableFuture.completedFuture(null);
+        };
+        Runnable right = () -> {
+            if (!sent.isEmpty()) {
+                throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "revoked");
+            }
+        };
+
+        assertThat(failureOf(() -> Requester.current().relyingOn(List.of(right)).run(this::write)))
+                .isEqualTo(SqlState.INSUFFICIENT_PRIVILEGE);
+        assertThat(sent).hasSize(2).endsWith(((ToCoordinator.LeasedWrite) sent.getFirst()).lease().revoked());
+    }
+
+    @Test
     void anErrorComesOnlyOnceNoTryCanActAnyMore() {
         var reply = new CompletableFuture<Void>();
         coordinator = _ -> {

@@ -1,5 +1,6 @@
 package dev.shunt.pgwire;
 
+import org.junit.jupiter.params.provider.ValueSource;
 import static dev.shunt.pgwire.ServerRig.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -80,6 +81,16 @@ class RightsAtCommitTest {
         change(kind);
 
         assertCommitGives(expected);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"INSERT INTO t VALUES (1, 'late')", "UPDATE t SET note = note || '!' WHERE id = 1", "DELETE FROM t"})
+    void aCommitThatWaitsNeedsItsUserUntilItIsSent(String statement) {
+        assertThat(outcome(ana, "ROLLBACK")).isEqualTo("ok");
+        rig.database().beforeCommit(() -> change(UserChange.Kind.DROP));
+
+        assertThat(outcome(ana, statement)).isEqualTo("28000");
+        assertThat(rig.database().commits()).isOne();
     }
 
     private void assertCommitGives(String expected) {
