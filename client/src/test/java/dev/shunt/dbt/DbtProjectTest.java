@@ -23,6 +23,8 @@ import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Each test edits a copy of the example project. */
 class DbtProjectTest {
@@ -176,6 +178,30 @@ class DbtProjectTest {
                         model("stg_orders").get("compiled_code").asText().replace("status", "staus"));
 
         assertThatThrownBy(() -> graph("")).hasMessageStartingWith("models/staging/stg_orders.sql:8:5: ");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            {% if is_incremental() %} where n > {{ var('from') }} {% endif %} | where n > 3 | true
+            {%- if is_incremental() and var('on') -%}  where  n > 3 {%- else %} where n > 0 {% endif %} | where n > 3 | true
+            {% if is_incremental() %} where n > 3 {% else %} where n > 30 {% endif %} | where n > 30 | false
+            {% if is_incremental() %} where n > 3 {% endif %} | order by 1 | false
+            {% if not is_incremental() %} where n > 3 {% endif %} | where n > 3 | false
+            {% if is_incremental() or var('dev') %} where n > 3 {% endif %} | where n > 3 | false
+            {{ filter() }} {% if is_incremental() %} and {{ recent() }} {% endif %} | where n > 0 and n < 9 | false
+            """)
+    void aModelIsRefusedIfItsIncrementalBranchWasTaken(String template, String compiled, boolean refused)
+            throws IOException {
+        String query = "select n from generate_series(1, 5) n\n";
+        model("customers").put("raw_code", query + template).put("compiled_code", query + compiled);
+        Files.writeString(project.resolve("models/marts/customers.sql"), query + template);
+
+        if (refused) {
+            assertThatThrownBy(() -> graph(""))
+                    .hasMessageContainingAll("customers", "is_incremental()", "--full-refresh");
+        } else {
+            assertThat(graph("").views()).extracting(ViewDefinition::name).contains("customers");
+        }
     }
 
     @Test

@@ -1,11 +1,11 @@
 package dev.shunt.gateway;
 
-import dev.shunt.value.SqlState;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.Lease;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.security.Requester;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -91,11 +91,8 @@ final class LeasedRequest {
 
     /** Gives the longest that the coordinator may go by, as a revocation can be lost. */
     private Lease renew(Lease held) {
-        Optional<Lease> next = coordinator
-                .clock()
-                .lease(held.id(), length)
-                .filter(lease ->
-                        lease.term() == held.term() && mayGoOn());
+        Optional<Lease> next =
+                coordinator.clock().lease(held.id(), length).filter(lease -> lease.term() == held.term() && mayGoOn());
         var _ = coordinator.call(ToCoordinator.RENEW, next.orElseGet(held::revoked));
         return next.orElse(held);
     }

@@ -1,8 +1,8 @@
 package dev.shunt.security;
 
-import java.util.List;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 

@@ -96,7 +96,9 @@ class GivenUpRequestsTest implements CallsOnly {
 
         assertThat(failureOf(() -> Requester.current().relyingOn(List.of(right)).run(this::write)))
                 .isEqualTo(SqlState.INSUFFICIENT_PRIVILEGE);
-        assertThat(sent).hasSize(2).endsWith(((ToCoordinator.LeasedWrite) sent.getFirst()).lease().revoked());
+        assertThat(sent)
+                .hasSize(2)
+                .endsWith(((ToCoordinator.LeasedWrite) sent.getFirst()).lease().revoked());
     }
 
     @Test

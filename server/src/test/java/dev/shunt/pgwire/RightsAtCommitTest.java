@@ -1,6 +1,5 @@
 package dev.shunt.pgwire;
 
-import org.junit.jupiter.params.provider.ValueSource;
 import static dev.shunt.pgwire.ServerRig.outcome;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -17,6 +16,7 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.PGConnection;
 
 /** Rights that are taken away between a statement and its commit. */
@@ -84,7 +84,12 @@ class RightsAtCommitTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"INSERT INTO t VALUES (1, 'late')", "UPDATE t SET note = note || '!' WHERE id = 1", "DELETE FROM t"})
+    @ValueSource(
+            strings = {
+                "INSERT INTO t VALUES (1, 'late')",
+                "UPDATE t SET note = note || '!' WHERE id = 1",
+                "DELETE FROM t"
+            })
     void aCommitThatWaitsNeedsItsUserUntilItIsSent(String statement) {
         assertThat(outcome(ana, "ROLLBACK")).isEqualTo("ok");
         rig.database().beforeCommit(() -> change(UserChange.Kind.DROP));
