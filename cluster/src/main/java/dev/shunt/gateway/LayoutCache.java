@@ -1,5 +1,7 @@
 package dev.shunt.gateway;
 
+import java.util.concurrent.atomic.AtomicReference;
+import dev.shunt.storage.CheckpointId;
 import dev.shunt.codec.Codec;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
@@ -46,45 +48,68 @@ final class LayoutCache {
         }
     }
 
+    private record Known(Version version, VersionLayout layout) {
+        static Known nothing() {
+            return new Known(new Version(Name.of(Publication.NONE), Catalog.EMPTY, Map.of()), VersionLayout.NONE);
+        }
+    }
+
     private final CoordinatorLink coordinator;
     private final AtomicBoolean prefetching = new AtomicBoolean();
-    private volatile Version newest = new Version(Name.of(Publication.NONE), Catalog.EMPTY, Map.of());
-
-    private VersionLayout newestLayout = VersionLayout.NONE;
+    private final AtomicReference<Known> newest = new AtomicReference<>(Known.nothing());
+    private final Object observing = new Object();
+    private volatile long highestObserved;
 
     LayoutCache(CoordinatorLink coordinator) {
         this.coordinator = coordinator;
     }
 
     Version newest() {
-        return newest;
+        return newest.get().version;
+    }
+
+    /** Takes each term and generation that this node hears of. A vouch may have given up the newest version, and its number is then used again. */
+    void observe(long termOrGeneration) {
+        if (termOrGeneration > highestObserved) {
+            synchronized (observing) {
+                if (termOrGeneration - highestObserved >= CheckpointId.GENERATIONS_THAT_A_VOUCH_SKIPS) {
+                    newest.set(Known.nothing());
+                }
+                highestObserved = Math.max(highestObserved, termOrGeneration);
+            }
+        }
+    }
+
+    Version get(Publication publication) {
+        observe(publication.epoch().generation());
+        return get(Name.of(publication));
     }
 
     Version get(Name name) {
-        Version known = newest;
+        Version known = newest();
         return known.name.equals(name) ? known : fetch(name);
     }
 
     /** Spares the first statement after a swap the wait. If it fails, that statement fetches the version itself. */
     void prefetch(long number) {
-        if (number > newest.name.version() && prefetching.compareAndSet(false, true)) {
+        if (number > newest().name.version() && prefetching.compareAndSet(false, true)) {
             var _ = CompletableFuture.runAsync(() -> fetch(Name.withoutHolds(number)), Thread.ofVirtual()::start)
                     .whenComplete((_, _) -> prefetching.set(false));
         }
     }
 
     private synchronized Version fetch(Name name) {
-        if (newest.name.equals(name)) {
-            return newest;
+        Known known = newest.get();
+        if (known.version.name.equals(name)) {
+            return known.version;
         }
         byte[] edits = coordinator.ask(
-                ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(newestLayout.stamp(), name.request()));
-        VersionLayout layout = newestLayout.with(Codec.decodeCompressed(edits, VersionLayout.Edits.class));
+                ToCoordinator.LAYOUT, new ToCoordinator.UpdateLayout(known.layout.stamp(), name.request()));
+        VersionLayout layout = known.layout.with(Codec.decodeCompressed(edits, VersionLayout.Edits.class));
         var version = new Version(name, layout.catalog(), layout.dataflow().storesById());
         // Holds come and go under one version, so of those the last that was asked for is kept.
-        if (name.version() >= newest.name.version()) {
-            newest = version;
-            newestLayout = layout;
+        if (name.version() >= known.version.name.version()) {
+            newest.compareAndSet(known, new Known(version, layout));
         }
         return version;
     }

@@ -18,7 +18,16 @@ final class UserCache implements UserSource {
     /** Below the time that the command line allows for a login. */
     private static final Duration PATIENCE = Duration.ofSeconds(1);
 
-    private record Heard(Users users, long askedAtNanos) {}
+    private record Heard(Users users, long askedAtNanos, long heardAtNanos) {
+        Heard(Users users, long askedAtNanos) {
+            this(users, askedAtNanos, System.nanoTime());
+        }
+
+        /** Only answers that crossed go by their versions, as a vouch can take the version back. */
+        boolean isNewerThan(Heard other) {
+            return heardAtNanos - other.askedAtNanos > 0 && users.version() > other.users.version();
+        }
+    }
 
     private final CoordinatorLink coordinator;
     private final AtomicReference<Optional<Heard>> newest = new AtomicReference<>(Optional.empty());
@@ -67,7 +76,7 @@ final class UserCache implements UserSource {
     }
 
     private void hear(Heard heard) {
-        newest.updateAndGet(known -> known.filter(earlier -> earlier.users.version() > heard.users.version())
+        newest.updateAndGet(known -> known.filter(earlier -> earlier.isNewerThan(heard))
                 .or(() -> Optional.of(heard)));
     }
 }

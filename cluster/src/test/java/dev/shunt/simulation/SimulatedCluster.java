@@ -82,6 +82,8 @@ final class SimulatedCluster implements Observer {
 
     final Map<NodeId, Capacity> capacities = new HashMap<>();
 
+    final Map<NodeId, ClusterShape> savedShapes = new HashMap<>();
+
     private final SortedMap<NodeId, SimulatedDisk> disks = new TreeMap<>();
     private final SortedMap<NodeId, Member> members = new TreeMap<>();
     private final Map<NodeProcess, Canaries> canaries = new HashMap<>();
@@ -215,7 +217,7 @@ final class SimulatedCluster implements Observer {
     private void boot(NodeId node) {
         var process = new NodeProcess(world, node, ++lastIncarnation);
         Transport transport = network.join(process, setup.encoding());
-        transport.serve(ToWorker.SHAPE, (_, offered) -> CompletableFuture.completedFuture(offered));
+        transport.serve(ToWorker.SHAPE, (_, offered) -> CompletableFuture.completedFuture(savedShapes.merge(node, offered, (saved, _) -> offered.version() > saved.version() ? offered : saved)));
         transport.serve(ToWorker.FEATURE_LEVEL, (_, _) -> CompletableFuture.completedFuture(Format.featureLevel()));
         Executor background = process.newPool(ofMillis(10));
         var replicas = new SimulatedReplicas(

@@ -1,5 +1,7 @@
 package dev.shunt.simulation;
 
+import dev.shunt.topology.Peer;
+import dev.shunt.topology.ClusterShape;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -23,5 +25,26 @@ class VouchTest {
         assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
         assertThat(cluster.state().checkpoint().id().generation())
                 .isGreaterThan(ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH);
+    }
+
+    @Test
+    void nodesUnlearnAJoinerThatWasGivenUp() {
+        Rehearsal rehearsal = Change.GREEN.rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        ClusterShape lost = cluster.shape().withJoiner(Peer.parse(cluster.shape().nextNumber(), "lost:1", Optional.empty()));
+        cluster.nodes().forEach(node -> cluster.savedShapes.put(node, lost));
+
+        vouch(rehearsal);
+
+        assertThat(cluster.savedShapes.values()).containsOnly(cluster.shape());
+        assertThat(cluster.shape().version()).isEqualTo(lost.version() + 1);
+    }
+
+    private static void vouch(Rehearsal rehearsal) {
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.nodes().forEach(cluster::cutPower);
+        cluster.log.skipTerms();
+        cluster.nodes().forEach(cluster::revive);
+        rehearsal.world.runFor(ofMinutes(1));
     }
 }

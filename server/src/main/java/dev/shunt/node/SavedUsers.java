@@ -125,7 +125,7 @@ final class SavedUsers implements UserSource {
     private void save() {
         try {
             Users users = gateway.users().noOlderThan(INTERVAL);
-            if (saved.filter(known -> known.version() == users.version()).isEmpty()) {
+            if (!saved.equals(Optional.of(users))) {
                 folder.save(users);
                 saved = Optional.of(users);
             }

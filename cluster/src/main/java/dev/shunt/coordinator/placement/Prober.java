@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.placement;
 
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.ClusterState;
@@ -90,10 +91,19 @@ public final class Prober {
                     term.transport().call(node, ToWorker.SHAPE, term.shape()),
                     known -> {
                         beingTold.remove(node);
-                        roster.told(node, incarnation, known);
+                        if (wasGivenUp(known)) {
+                            var _ = term.append(new Step.Reshape(term.shape().atFeatureLevel(term.shape().featureLevel())));
+                        } else {
+                            roster.told(node, incarnation, known);
+                        }
                     },
                     _ -> beingTold.remove(node));
         }
+    }
+
+    /** A node takes only a higher version, so the ledger's must pass that of a shape which a vouch gave up. */
+    private boolean wasGivenUp(ClusterShape known) {
+        return term.followsAVouch() && known.version() >= Math.max(1, term.shape().version()) && !known.equals(term.shape());
     }
 
     private Probe probeFor(NodeId node) {

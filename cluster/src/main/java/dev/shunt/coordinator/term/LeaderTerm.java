@@ -49,6 +49,10 @@ public final class LeaderTerm {
         loop = new AgreedTimeLoop(surroundings.loop(), clock);
     }
 
+    public boolean followsAVouch() {
+        return number() >= ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH;
+    }
+
     public long number() {
         return number;
     }

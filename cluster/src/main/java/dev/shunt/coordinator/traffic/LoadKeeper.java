@@ -63,6 +63,8 @@ public final class LoadKeeper {
             throw new SqlException(SqlState.DISK_FULL, "the write was not committed: a node's disk is full");
         }
         if (request.load().isEmpty()) {
+            // Nodes may have the files of loads that a vouch gave up.
+            lastOffered = Math.max(lastOffered, term.followsAVouch() ? term.number() : 0);
             lastOffered = Math.max(lastOffered, term.ledger().keptFiles().lastLoad()) + 1;
             Routes routes = routes(lastOffered, usable);
             return term.append(new Step.OpenLoad(lastOffered)).handle((verdict, failure) -> {

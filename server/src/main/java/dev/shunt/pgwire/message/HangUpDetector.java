@@ -1,5 +1,7 @@
 package dev.shunt.pgwire.message;
 
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +19,9 @@ public final class HangUpDetector {
     private static final Duration PROBE_HOLDS_FOR = Duration.ofMillis(400);
     private static final Duration ROUND_TRIP = Duration.ofMillis(20);
 
+    /** Through proxies, or from far away. While the node runs, a later probe meets that reset in time. After a pause the close may be of any age. */
+    private static final Duration SLOWEST_RESET = Duration.ofSeconds(1);
+
     /** A write that blocks for longer has not been reset. */
     private static final Duration PROBE_PATIENCE = Duration.ofMillis(250);
 
@@ -24,25 +29,38 @@ public final class HangUpDetector {
     private static final byte[] HARMLESS = Backend.encode(message ->
             message.begin('S').string("server_encoding").string("UTF8").end());
 
-    private final Frontend frontend;
+    private final Supplier<Frontend.Ahead> look;
+    private final LongSupplier pauses;
     private final Backend backend;
     private long presentUntilNanos = System.nanoTime();
+    private long pausesSeen;
     private CompletableFuture<Void> probe = CompletableFuture.completedFuture(null);
     private volatile boolean hungUp;
 
     public HangUpDetector(Frontend frontend, Backend backend) {
-        this.frontend = frontend;
+        this(frontend::lookAhead, backend, Pauses::count);
+    }
+
+    HangUpDetector(Supplier<Frontend.Ahead> look, Backend backend, LongSupplier pauses) {
+        this.look = look;
+        this.pauses = pauses;
+        pausesSeen = pauses.getAsLong();
         this.backend = backend;
     }
 
     public synchronized boolean isHungUp() {
         long now = System.nanoTime();
         if (!hungUp && now - presentUntilNanos >= 0) {
-            switch (frontend.lookAhead()) {
-                case NOTHING -> presentUntilNanos = now + LOOK_HOLDS_FOR.toNanos();
+            long pausesSoFar = pauses.getAsLong();
+            switch (look.get()) {
+                case NOTHING -> {
+                    pausesSeen = pausesSoFar;
+                    presentUntilNanos = now + LOOK_HOLDS_FOR.toNanos();
+                }
                 case THE_END -> hungUp = true;
                 case TOO_FAR -> {
-                    probe();
+                    probe(pausesSoFar != pausesSeen);
+                    pausesSeen = pausesSoFar;
                     presentUntilNanos = now + PROBE_HOLDS_FOR.toNanos();
                 }
                 case BEING_READ -> {}
@@ -52,21 +70,24 @@ public final class HangUpDetector {
     }
 
     /** On another thread, as a client that is still sending may not be reading. */
-    private void probe() {
-        if (probe.isDone()) {
-            probe = CompletableFuture.runAsync(
-                    this::writeTwice, Thread.ofPlatform().daemon().name("sql-probe")::start);
+    private void probe(boolean afterPause) {
+        if (afterPause || probe.isDone()) {
+            Duration length = afterPause ? SLOWEST_RESET : ROUND_TRIP;
+            probe = probe.thenRunAsync(
+                    () -> writeFor(length), Thread.ofPlatform().daemon().name("sql-probe")::start);
             probe.copy()
-                    .completeOnTimeout(null, PROBE_PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                    .completeOnTimeout(null, length.plus(PROBE_PATIENCE).toMillis(), TimeUnit.MILLISECONDS)
                     .join();
         }
     }
 
-    private void writeTwice() {
+    private void writeFor(Duration length) {
         try {
             backend.write(HARMLESS, HARMLESS.length);
-            LockSupport.parkNanos(ROUND_TRIP.toNanos());
-            backend.write(HARMLESS, HARMLESS.length);
+            for (long left = length.dividedBy(ROUND_TRIP); left > 0; left--) {
+                LockSupport.parkNanos(ROUND_TRIP.toNanos());
+                backend.write(HARMLESS, HARMLESS.length);
+            }
         } catch (UncheckedIOException _) {
             hungUp = true;
         }
