@@ -124,6 +124,7 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public void learn(NodeId node, ToWorker.Probe probe) {
         pins.observe(probe);
+        layouts.observe(probe.term());
         probe.clockNanos().ifPresent(nanos -> coordinator.clock().learn(probe.term(), nanos));
         coordinator.learn(node);
         locks.learn(probe.term());
@@ -320,7 +321,7 @@ public final class Gateway implements Database, Worker.Readers {
             for (int tries = 1; ; tries++) {
                 Frontier frontier = frontiers.find(request);
                 try {
-                    LayoutCache.Version version = layouts.get(LayoutCache.Name.of(frontier.publication()));
+                    LayoutCache.Version version = layouts.get(frontier.publication());
                     return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
                 } catch (SqlException failure) {
                     // A hold has ended between the two questions, and the next frontier will not name it.

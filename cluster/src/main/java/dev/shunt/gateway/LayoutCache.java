@@ -1,7 +1,5 @@
 package dev.shunt.gateway;
 
-import java.util.concurrent.atomic.AtomicReference;
-import dev.shunt.storage.CheckpointId;
 import dev.shunt.codec.Codec;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
@@ -11,11 +9,13 @@ import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.FetchLayout;
 import dev.shunt.protocol.VersionLayout;
+import dev.shunt.storage.CheckpointId;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicReference;
 
 /** The newest version of the graph that this node has fetched. */
 final class LayoutCache {

@@ -76,7 +76,7 @@ final class UserCache implements UserSource {
     }
 
     private void hear(Heard heard) {
-        newest.updateAndGet(known -> known.filter(earlier -> earlier.isNewerThan(heard))
-                .or(() -> Optional.of(heard)));
+        newest.updateAndGet(
+                known -> known.filter(earlier -> earlier.isNewerThan(heard)).or(() -> Optional.of(heard)));
     }
 }

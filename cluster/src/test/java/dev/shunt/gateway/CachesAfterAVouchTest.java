@@ -1,18 +1,18 @@
 package dev.shunt.gateway;
 
-import dev.shunt.codec.Codec;
-import dev.shunt.protocol.ToCoordinator;
-import dev.shunt.dataflow.Dataflow;
-import dev.shunt.dataflow.Catalog;
-import dev.shunt.protocol.VersionLayout;
-import dev.shunt.transport.Endpoint;
-import dev.shunt.log.ReplicatedLog;
-import dev.shunt.topology.NodeId;
-import dev.shunt.security.scram.ScramVerifier;
-import dev.shunt.security.UserChange;
-import dev.shunt.security.Users;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.codec.Codec;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.log.ReplicatedLog;
+import dev.shunt.protocol.ToCoordinator;
+import dev.shunt.protocol.VersionLayout;
+import dev.shunt.security.UserChange;
+import dev.shunt.security.Users;
+import dev.shunt.security.scram.ScramVerifier;
+import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -45,13 +45,16 @@ class CachesAfterAVouchTest implements CallsOnly {
         layouts.observe(term);
 
         assertThat(layouts.newest()).isNotSameAs(lost);
-        assertThat(layouts.get(LayoutCache.Name.withoutHolds(version))).isNotSameAs(lost).isSameAs(layouts.newest());
+        assertThat(layouts.get(LayoutCache.Name.withoutHolds(version)))
+                .isNotSameAs(lost)
+                .isSameAs(layouts.newest());
     }
 
     @Test
     void usersOfALowerVersionReplaceThoseThatWereLost() {
         var cache = new UserCache(link);
-        users = Users.AT_FIRST.after(new UserChange(UserChange.Kind.CREATE, "ana", Optional.empty(), Optional.of(ScramVerifier.of("x"))));
+        users = Users.AT_FIRST.after(
+                new UserChange(UserChange.Kind.CREATE, "ana", Optional.empty(), Optional.of(ScramVerifier.of("x"))));
         assertThat(cache.noOlderThan(Duration.ZERO).find("ana")).isPresent();
 
         users = Users.AT_FIRST;
@@ -62,7 +65,9 @@ class CachesAfterAVouchTest implements CallsOnly {
     @Override
     public <Q, R> CompletableFuture<R> call(NodeId to, Endpoint<Q, R> endpoint, Q request) {
         var layout = new VersionLayout(new VersionLayout.Stamp(term, 1), Catalog.EMPTY, Dataflow.EMPTY);
-        Object reply = endpoint.equals(ToCoordinator.USERS) ? users : Codec.encodeCompressed(layout.editsSince(VersionLayout.NONE));
+        Object reply = endpoint.equals(ToCoordinator.USERS)
+                ? users
+                : Codec.encodeCompressed(layout.editsSince(VersionLayout.NONE));
         return CompletableFuture.completedFuture(endpoint.reply().cast(reply));
     }
 }

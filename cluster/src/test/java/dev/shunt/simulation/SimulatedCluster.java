@@ -217,7 +217,10 @@ final class SimulatedCluster implements Observer {
     private void boot(NodeId node) {
         var process = new NodeProcess(world, node, ++lastIncarnation);
         Transport transport = network.join(process, setup.encoding());
-        transport.serve(ToWorker.SHAPE, (_, offered) -> CompletableFuture.completedFuture(savedShapes.merge(node, offered, (saved, _) -> offered.version() > saved.version() ? offered : saved)));
+        transport.serve(
+                ToWorker.SHAPE,
+                (_, offered) -> CompletableFuture.completedFuture(savedShapes.merge(
+                        node, offered, (saved, _) -> offered.version() > saved.version() ? offered : saved)));
         transport.serve(ToWorker.FEATURE_LEVEL, (_, _) -> CompletableFuture.completedFuture(Format.featureLevel()));
         Executor background = process.newPool(ofMillis(10));
         var replicas = new SimulatedReplicas(

@@ -1,13 +1,18 @@
 package dev.shunt.simulation;
 
-import dev.shunt.topology.Peer;
-import dev.shunt.topology.ClusterShape;
 import static java.time.Duration.ofMinutes;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.log.ReplicatedLog;
+import dev.shunt.simulation.client.Client;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.Peer;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class VouchTest {
@@ -31,13 +36,27 @@ class VouchTest {
     void nodesUnlearnAJoinerThatWasGivenUp() {
         Rehearsal rehearsal = Change.GREEN.rehearsal(1);
         SimulatedCluster cluster = rehearsal.cluster;
-        ClusterShape lost = cluster.shape().withJoiner(Peer.parse(cluster.shape().nextNumber(), "lost:1", Optional.empty()));
+        ClusterShape lost =
+                cluster.shape().withJoiner(Peer.parse(cluster.shape().nextNumber(), "lost:1", Optional.empty()));
         cluster.nodes().forEach(node -> cluster.savedShapes.put(node, lost));
 
         vouch(rehearsal);
 
         assertThat(cluster.savedShapes.values()).containsOnly(cluster.shape());
         assertThat(cluster.shape().version()).isEqualTo(lost.version() + 1);
+    }
+
+    @Test
+    void loadsGoOnFromTheTermToo() {
+        Rehearsal rehearsal = Change.GREEN.rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        vouch(rehearsal);
+        Client client = cluster.member(cluster.nodes().getFirst()).client();
+
+        Client.Reading basis = rehearsal.await(client.read(true, Duration.ZERO, _ -> false));
+        rehearsal.await(client.load(basis, List.of(new Put("orders", 1_000, List.of(1, 1, 1), 1))));
+
+        assertThat(cluster.log.witness().keptFiles().lastLoad()).isGreaterThan(ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH);
     }
 
     private static void vouch(Rehearsal rehearsal) {

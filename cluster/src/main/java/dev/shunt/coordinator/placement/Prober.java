@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.placement;
 
-import dev.shunt.topology.ClusterShape;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.ClusterState;
@@ -9,6 +8,7 @@ import dev.shunt.protocol.Lease;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -92,7 +92,8 @@ public final class Prober {
                     known -> {
                         beingTold.remove(node);
                         if (wasGivenUp(known)) {
-                            var _ = term.append(new Step.Reshape(term.shape().atFeatureLevel(term.shape().featureLevel())));
+                            var _ = term.append(new Step.Reshape(
+                                    term.shape().atFeatureLevel(term.shape().featureLevel())));
                         } else {
                             roster.told(node, incarnation, known);
                         }
@@ -103,7 +104,9 @@ public final class Prober {
 
     /** A node takes only a higher version, so the ledger's must pass that of a shape which a vouch gave up. */
     private boolean wasGivenUp(ClusterShape known) {
-        return term.followsAVouch() && known.version() >= Math.max(1, term.shape().version()) && !known.equals(term.shape());
+        return term.followsAVouch()
+                && known.version() >= Math.max(1, term.shape().version())
+                && !known.equals(term.shape());
     }
 
     private Probe probeFor(NodeId node) {

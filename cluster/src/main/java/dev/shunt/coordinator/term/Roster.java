@@ -137,7 +137,8 @@ public final class Roster {
     /** Whether a node that is up has the cluster's shape on its disk. Its command line gave it the founders. */
     public boolean knowsShape(NodeId node) {
         long version = term.shape().version();
-        return (version == 0 && !term.followsAVouch()) || new Told(up.get(node).incarnation(), version).equals(told.get(node));
+        return (version == 0 && !term.followsAVouch())
+                || new Told(up.get(node).incarnation(), version).equals(told.get(node));
     }
 
     public boolean allKnowShape() {

@@ -1,12 +1,12 @@
 package dev.shunt.pgwire.message;
 
-import java.util.function.LongSupplier;
-import java.util.function.Supplier;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.LockSupport;
+import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 
 /**
  * Finds out whether a client has closed its connection, while its earlier messages are still being served. Behind a long pipeline the end of the

@@ -13,7 +13,8 @@ final class Pauses {
     private static long count;
 
     static {
-        var _ = Executors.newSingleThreadScheduledExecutor(Thread.ofPlatform().daemon().name("pauses").factory())
+        var _ = Executors.newSingleThreadScheduledExecutor(
+                        Thread.ofPlatform().daemon().name("pauses").factory())
                 .scheduleWithFixedDelay(Pauses::beat, 0, BEAT.toNanos(), TimeUnit.NANOSECONDS);
     }
 

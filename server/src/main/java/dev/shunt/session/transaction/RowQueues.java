@@ -6,11 +6,13 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.security.Requester;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -50,6 +52,9 @@ public final class RowQueues {
         final long endsAt = System.nanoTime() + LONGEST_ROUND.toNanos();
         final CompletableFuture<Void> edited = new CompletableFuture<>();
         final CompletableFuture<Database.Outcome> outcome = new CompletableFuture<>();
+        /** It is committed only while all of its clients wait, and have their rights. */
+        final List<Runnable> members = new ArrayList<>();
+
         RowChange last;
 
         Round(KeyedSnapshot snapshot) {
@@ -106,6 +111,7 @@ public final class RowQueues {
                 }
                 round = new Round(snapshot);
                 changes.forEach(round::add);
+                round.members.add(transaction.requester()::requireWaiting);
                 passOn(row, round);
                 round.edited.join();
             }
@@ -116,9 +122,11 @@ public final class RowQueues {
                     List.of(new Write.KeyRead(last.table(), last.key(), round.snapshot.point())),
                     Optional.empty(),
                     Counts.NONE);
-            CompletableFuture<Database.Outcome> outcome =
-                    round.outcome.completeAsync(() -> database.commit(write), Runnable::run);
-            return Optional.of(new Ended<>(transaction.commitBy(() -> join(outcome)), result));
+            Requester forAll = Requester.current().relyingOn(round.members);
+            return end(
+                    transaction,
+                    round.outcome.completeAsync(() -> forAll.call(() -> database.commit(write)), Runnable::run),
+                    result);
         } finally {
             if (round == null) {
                 database.endTurn(keyed.encoded());
@@ -167,6 +175,7 @@ public final class RowQueues {
                     return Optional.empty();
                 }
                 changes.get().forEach(round::add);
+                round.members.add(transaction.requester()::requireWaiting);
             } finally {
                 passOn(row, round);
             }
@@ -180,13 +189,18 @@ public final class RowQueues {
             transaction.discard();
             return Optional.empty();
         }
+        return end(transaction, round.outcome, result);
+    }
+
+    private static <T> Optional<Ended<T>> end(
+            Transaction transaction, CompletableFuture<Database.Outcome> outcome, T result) {
         try {
-            return Optional.of(new Ended<>(transaction.commitBy(() -> join(round.outcome)), result));
+            return Optional.of(new Ended<>(transaction.commitBy(() -> join(outcome)), result));
         } catch (SqlException failure) {
             if (failure.state() == SqlState.OUTCOME_UNKNOWN || failure.state() == SqlState.SERIALIZATION_FAILURE) {
                 throw failure;
             }
-            // Nothing was committed, and the reason may be the leader's alone, such as a role that it has lost.
+            // Nothing was committed, and the reason may be another's alone, such as a right that it has lost.
             return Optional.empty();
         }
     }

@@ -10,6 +10,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.security.Requester;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -452,13 +453,18 @@ public final class Transaction {
             discard();
             return Optional.empty();
         }
-        return commitBy(() -> counted.commit(buffer, List.copyOf(tables.values())));
+        return commitBy(() -> requester()
+                .call(() -> counted.commit(buffer, List.copyOf(tables.values()))));
     }
 
     /** For a commit that several transactions share. Empty if they have become a load. */
     Optional<List<RowChange>> changesToCommit() {
         requireRights();
         return buffer.changesInMemory();
+    }
+
+    Requester requester() {
+        return Requester.current().relyingOn(List.copyOf(rights));
     }
 
     private void requireRights() {
