@@ -169,7 +169,11 @@ final class ExtendedProtocol {
                 true);
         Result.Rows rows = session.cursors().rowsOf(name);
         long limit = rowLimit > 0 ? rowLimit : Long.MAX_VALUE;
-        long count = replies.dataRows(rows, Formats.TEXT, session.settings().timeZone(), limit);
+        long count = session.cursors()
+                .move(
+                        name,
+                        () -> replies.dataRows(
+                                rows, Formats.TEXT, session.settings().timeZone(), limit));
         if (count < limit) {
             replies.completion(rows.tag().apply(count)).run();
         }

@@ -7,6 +7,7 @@ import dev.shunt.pgwire.format.WireType;
 import dev.shunt.pgwire.format.WireValues;
 import dev.shunt.pgwire.message.Backend;
 import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.session.FetchedRows;
 import dev.shunt.session.Result;
 import dev.shunt.session.ResultChangedException;
 import dev.shunt.session.RetriedRead;
@@ -88,9 +89,14 @@ final class Replies {
 
     /** Gives the number sent. */
     long dataRows(Result.Rows result, Formats formats, Zone zone, long limit) {
-        return result.committed()
-                ? Supervision.exempt(() -> sendRows(result, formats, zone, limit))
-                : sendRows(result, formats, zone, limit);
+        try {
+            return result.committed()
+                    ? Supervision.exempt(() -> sendRows(result, formats, zone, limit))
+                    : sendRows(result, formats, zone, limit);
+        } catch (RuntimeException failure) {
+            FetchedRows.failed(result.rows());
+            throw failure;
+        }
     }
 
     private long sendRows(Result.Rows result, Formats formats, Zone zone, long limit) {

@@ -6,9 +6,12 @@ import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /** The cursors of one transaction, by name: those of DECLARE, and the named portals of queries. */
@@ -18,6 +21,7 @@ public final class DeclaredCursors {
     private final Map<String, Result.Rows> open = new HashMap<>();
     private final Map<String, Long> bytesByName = new HashMap<>();
     private final Map<String, FetchedRows> lastFetches = new HashMap<>();
+    private final Set<String> failed = new HashSet<>();
 
     void declare(String name, long bytes, Supplier<Result.Rows> query) {
         requireUnused(name);
@@ -42,6 +46,9 @@ public final class DeclaredCursors {
     /** For Execute, which goes on after the rows of the last FETCH. The cursor stays open. */
     public Result.Rows rowsOf(String name) {
         Result.Rows cursor = get(name);
+        if (failed.contains(name)) {
+            throw new SqlException(SqlState.UNDEFINED_PORTAL, "cursor \"" + name + "\" has been closed by an error");
+        }
         finishLastFetch(name);
         return cursor;
     }
@@ -60,31 +67,53 @@ public final class DeclaredCursors {
 
     Result fetch(Command.Fetch fetch) {
         Result.Rows cursor = rowsOf(fetch.cursor());
-        var rows = new FetchedRows(cursor.rows(), fetch.count());
+        var rows = new FetchedRows(cursor.rows(), fetch.count(), () -> {
+            if (cursor.equals(open.get(fetch.cursor()))) {
+                fail(fetch.cursor());
+            }
+        });
         lastFetches.put(fetch.cursor(), rows);
         return fetch.discards()
-                ? new Result.Done("MOVE " + rows.skipRest())
+                ? new Result.Done("MOVE " + move(fetch.cursor(), rows::skipRest))
                 : new Result.Rows(cursor.fields(), rows, count -> "FETCH " + count);
     }
 
     public void finishLastFetch(String name) {
-        try {
+        var _ = move(name, () -> {
             Optional.ofNullable(lastFetches.remove(name)).ifPresent(FetchedRows::detach);
+            return 0;
+        });
+    }
+
+    /** Runs what takes rows from the cursor, and gives their number. */
+    public long move(String name, LongSupplier reader) {
+        try {
+            return reader.getAsLong();
         } catch (RuntimeException failure) {
-            // A savepoint may let the transaction go on, but this cursor has lost its place.
-            close(name);
+            fail(name);
             throw failure;
         }
     }
 
+    /** A savepoint may let the transaction go on, but this cursor has lost its place. */
+    private void fail(String name) {
+        if (open.containsKey(name) && failed.add(name)) {
+            lastFetches.remove(name);
+            get(name).rows().close();
+        }
+    }
+
     public void close(String name) {
-        get(name).rows().close();
+        if (!failed.contains(name)) {
+            get(name).rows().close();
+        }
         forget(name);
     }
 
     /** For a portal that has closed by itself. */
     public void forget(String name) {
         open.remove(name);
+        failed.remove(name);
         bytesByName.remove(name);
         lastFetches.remove(name);
     }

@@ -98,6 +98,20 @@ class RightsAtCommitTest {
         assertThat(rig.database().commits()).isOne();
     }
 
+    @Test
+    void aCursorDoesNotGoOnBehindTheRowsOfAFetchThatFailed() {
+        assertThat(outcome(
+                        ana, "DECLARE c CURSOR FOR SELECT g FROM t, generate_series(1, 9) g; FETCH 3 c; SAVEPOINT s"))
+                .isEqualTo("ok");
+        grant("INSERT");
+        assertThat(outcome(ana, "FETCH 3 c")).isEqualTo("42501");
+        grant("ALL");
+
+        assertThat(outcome(ana, "ROLLBACK TO s; FETCH 3 c")).isEqualTo("34000");
+        assertThat(outcome(ana, "ROLLBACK TO s; CLOSE c; DECLARE c CURSOR FOR TABLE t; FETCH c"))
+                .isEqualTo("ok");
+    }
+
     private void assertCommitGives(String expected) {
         assertThat(outcome(ana, "COMMIT")).isEqualTo(expected);
         assertThat(rig.database().commits()).isEqualTo(expected.equals("ok") ? 2 : 1);

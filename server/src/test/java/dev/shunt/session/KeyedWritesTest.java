@@ -67,6 +67,30 @@ class KeyedWritesTest {
     }
 
     @Test
+    void norIsOneWhoseClientLeftWhileTheirCommitWaited() throws Exception {
+        CompletableFuture<String> leader = queue(List.of(INCREMENT)).getFirst();
+        var committing = new CompletableFuture<Void>();
+        var sent = new CompletableFuture<Void>();
+        database.beforeCommit(() -> {
+            committing.complete(null);
+            sent.join();
+        });
+        try (RawClient leaver = RawClient.connected(rig.port())) {
+            leaver.send('Q', "UPDATE item SET qty = 100 WHERE id = 1");
+            awaitUpdates(2);
+            // It shows as running just before it queues.
+            Thread.sleep(100);
+            release.complete(null);
+            committing.join();
+        }
+        Thread.sleep(450);
+        sent.complete(null);
+
+        assertThat(leader.join()).isEqualTo("1");
+        assertThat(rows(connection, INCREMENT)).isEqualTo("2");
+    }
+
+    @Test
     void theySeeWritesThatAreNotPublished() throws SQLException {
         long published = database.publishedCommits();
         execute(connection, "INSERT INTO item (id, qty) VALUES (3, 30), (4, 40)");

@@ -453,8 +453,7 @@ public final class Transaction {
             discard();
             return Optional.empty();
         }
-        return commitBy(() -> requester()
-                .call(() -> counted.commit(buffer, List.copyOf(tables.values()))));
+        return commitBy(() -> requester().call(() -> counted.commit(buffer, List.copyOf(tables.values()))));
     }
 
     /** For a commit that several transactions share. Empty if they have become a load. */
