@@ -9,9 +9,12 @@
 **Fix.** While the marker is live the coordinator refuses every write that does not pass the restore's gate (`RestoredTables`). It refuses every edit but the restore's own that leaves
 a marker or a gate in the graph, so a `revert` cannot bring the gate back either. Dropping both gives the restore up, and a further run is then refused.
 A second run also refuses a graph with definitions that the backup lacks, and a source that was declared before the views were restored.
+While the marker is live, the ledger remembers the users and roles that are dropped, and a second run leaves those out and says so. To refuse the drop would have kept a leaked login alive.
 
-**What is left.** Rows that were written in mid-restore under `b213ac10` cannot be told from the backup's. A restored user who is dropped before the restore ends is created again by the next run.
+The first fix knew the two tables by their prefixes, so a user's own `shunt_loading_docks` stopped every migration. `RestoreTable` now goes by the whole definition.
 
-**Test.** `BackupIT.aClusterInMidRestoreTakesNoWriteAndNoEditButTheOneThatEndsIt`.
+**What is left.** Rows that were written in mid-restore under `b213ac10` cannot be told from the backup's. At feature level 4 a second run still creates a dropped user again.
 
-**Cost.** A cluster that is in use with a `shunt_restoring_...` table takes no writes after the upgrade, until that is dropped. The two prefixes are reserved.
+**Test.** `BackupIT.aClusterInMidRestoreTakesNoWriteAndNoEditButTheOneThatEndsIt`, `aRestoreThatIsRunAgainBringsNoDroppedUserOrRoleBack` and `tablesThatAreOnlyNamedLikeThoseOfARestoreAreOrdinary`.
+
+**Cost.** A cluster that is in use with a restore's marker takes no writes after the upgrade, until that is dropped. The list of users has one more field at level 5.

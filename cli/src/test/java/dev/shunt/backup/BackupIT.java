@@ -7,12 +7,17 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.RestoreFence;
+import dev.shunt.admin.StatusApi;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.GraphFolder;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import dev.shunt.testing.Repeater;
+import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,8 +27,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
+import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -240,6 +248,110 @@ class BackupIT {
             restored.apply(more.replaceAll("CREATE TABLE shunt_[^;]*;", ""), "--allow-data-loss", "--overwrite");
             execute(restored, update);
             assertThat(restored.shunt("restore", backup()).err()).contains("not empty");
+        }
+    }
+
+    @Test
+    void aRestoreThatIsGivenUpAsItIsRunAgainReportsNoSuccess() throws Exception {
+        runAgainAsTheRestoreEnds(
+                _ -> "of a colleague",
+                second -> assertThatThrownBy(second)
+                        .isInstanceOf(RestoreRun.Refused.class)
+                        .hasMessageContaining("Another migration has ended the restore"));
+    }
+
+    @Test
+    void aRestoreThatIsRunAgainDuringItsLastStepSucceeds() throws Exception {
+        runAgainAsTheRestoreEnds(
+                RestoreFence::lastToken, second -> assertThatCode(second).doesNotThrowAnyException());
+    }
+
+    /** All rows are there, and a migration drops the marker just after the second run has seen that. */
+    private void runAgainAsTheRestoreEnds(Function<SourceFile, String> tokenOfMarker, Consumer<ThrowingCallable> check)
+            throws Exception {
+        succeed(original.shunt("backup", backup()));
+        var saved = new BackupFolder(Path.of(backup()));
+        var ending = new MigrationApi.PlanRequest(
+                        saved.check().contents().graph(),
+                        new PlanOptions(false, false, true, Optional.empty()),
+                        Optional.empty(),
+                        true)
+                .overwriting(true);
+
+        try (LocalCluster restored = emptyCluster();
+                var client = new AdminClient(ClusterUrl.parse(restored.url())) {
+                    @Override
+                    public StatusApi.Status status() {
+                        liveSources().stream()
+                                .filter(file -> file.path().startsWith("shunt_restoring_"))
+                                .map(marker -> MigrationApi.ApplyRequest.of(ending, tokenOfMarker.apply(marker), "ann"))
+                                .forEach(request ->
+                                        follow(apply(request).migration().orElseThrow(), _ -> {}));
+                        return super.status();
+                    }
+                }) {
+            restoreUntil("Filling", restored);
+
+            check.accept(() -> new RestoreRun(client, saved, _ -> {}).restore(1));
+        }
+    }
+
+    @Test
+    void aRestoreThatIsRunAgainBringsNoDroppedUserOrRoleBack() throws Exception {
+        succeed(original.shunt("backup", backup()));
+
+        try (LocalCluster restored = emptyCluster()) {
+            restoreUntil("Restored the users", restored);
+            execute(restored, "DROP USER analyst; DROP ROLE tellers");
+            List<List<String>> users = query(restored, "SHOW USERS");
+            List<List<String>> roles = query(restored, "SHOW ROLES");
+
+            LocalCluster.Result again = restored.shunt("restore", backup());
+
+            succeed(again);
+            assertThat(query(restored, "SHOW USERS")).isEqualTo(users);
+            assertThat(query(restored, "SHOW ROLES")).isEqualTo(roles);
+            assertThat(again.out() + again.err()).contains("\"analyst\" is left out");
+            execute(restored, "CREATE USER analyst PASSWORD 'another one'");
+        }
+    }
+
+    @Test
+    void aNameThatIsAUserHereAndARoleInTheBackupIsRefusedAndSoIsTheReverse() throws Exception {
+        succeed(original.shunt("backup", backup()));
+
+        try (LocalCluster restored = emptyCluster()) {
+            execute(restored, "CREATE USER tellers PASSWORD 'open sesame'");
+            assertThat(restored.shunt("restore", backup()).err()).contains("\"tellers\" is a user here and a role");
+            execute(restored, "DROP USER tellers; CREATE ROLE ann");
+            assertThat(restored.shunt("restore", backup()).err()).contains("\"ann\" is a role here and a user");
+            execute(restored, "DROP ROLE ann");
+
+            succeed(restored.shunt("restore", backup()));
+            assertThat(query(restored, "SHOW USERS")).isEqualTo(query(original, "SHOW USERS"));
+        }
+    }
+
+    @Test
+    void tablesThatAreOnlyNamedLikeThoseOfARestoreAreOrdinary() throws Exception {
+        try (LocalCluster cluster = emptyCluster()) {
+            String docks = "CREATE TABLE shunt_loading_20240101 (id INT PRIMARY KEY);";
+            cluster.apply(docks + "CREATE TABLE shunt_restoring_cars (id INT PRIMARY KEY);");
+            execute(cluster, "INSERT INTO shunt_restoring_cars VALUES (1)");
+            succeed(cluster.shunt("backup", backup()));
+            cluster.apply(docks, "--allow-data-loss");
+            succeed(cluster.shunt("revert", "--yes"));
+        }
+    }
+
+    private void restoreUntil(String words, LocalCluster restored) throws IOException {
+        try (var client = new AdminClient(ClusterUrl.parse(restored.url()))) {
+            var interrupted = new RestoreRun(client, new BackupFolder(Path.of(backup())), line -> {
+                if (line.startsWith(words)) {
+                    throw new CancellationException(line);
+                }
+            });
+            assertThatThrownBy(() -> interrupted.restore(1)).hasMessageStartingWith(words);
         }
     }
 

@@ -2,6 +2,7 @@ package dev.shunt.backup;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.FileBackup;
+import dev.shunt.admin.RestoreTable;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.client.AdminClient;
 import dev.shunt.topology.Format;
@@ -114,10 +115,9 @@ public final class BackupRun {
         Backup.Begun begun = begin(jobsPerNode);
         long takenAt = System.currentTimeMillis();
         Backup.Contents contents = begun.contents();
-        for (String table : contents.tables().keySet()) {
-            if (Backup.isRestoreMarker(table)) {
-                throw new UnfinishedRestore(table);
-            }
+        Optional<String> marker = RestoreTable.MARKER.nameIn(contents.graph());
+        if (marker.isPresent()) {
+            throw new UnfinishedRestore(marker.get());
         }
         commentary.accept(
                 "Reading %d tables at point %d.".formatted(contents.tables().size(), contents.point()));

@@ -1,6 +1,6 @@
 package dev.shunt.backup;
 
-import dev.shunt.admin.Backup;
+import dev.shunt.admin.RestoreTable;
 import dev.shunt.algebra.SourceFile;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -14,24 +14,22 @@ import org.postgresql.copy.CopyIn;
  * that has written to a table which is no longer live. So once this one is dropped, a batch that was given up on cannot
  * commit, however long a frozen node has held it.
  */
-record LoadGate(String name, Map<String, String> columnLists) {
+record LoadGate(String backupId, Map<String, String> columnLists) {
     private static final int MESSAGE_BYTES = 4 << 20;
 
     static LoadGate of(Manifest manifest) {
-        return new LoadGate(
-                Backup.RESTORE_GATE_PREFIX + manifest.id(),
-                Jobs.columnLists(manifest.contents().graph()));
+        return new LoadGate(manifest.id(), Jobs.columnLists(manifest.contents().graph()));
     }
 
     SourceFile definition() {
-        return new SourceFile(name + ".sql", "CREATE TABLE %s (passed BOOLEAN PRIMARY KEY);".formatted(name));
+        return RestoreTable.GATE.definition(backupId, "");
     }
 
     /** Begins a transaction that can commit only while the gate is there. */
     void pass(Connection connection) throws SQLException {
         connection.setAutoCommit(false);
         try (Statement statement = connection.createStatement()) {
-            statement.execute("INSERT INTO %s VALUES (true)".formatted(name));
+            statement.execute("INSERT INTO %s VALUES (true)".formatted(RestoreTable.GATE.nameFor(backupId)));
         }
     }
 

@@ -4,6 +4,7 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Problem;
 import dev.shunt.admin.RestoreFence;
+import dev.shunt.admin.RestoreTable;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
 import dev.shunt.algebra.SourceFile;
@@ -67,20 +68,17 @@ public final class RestoreRun {
         this.commentary = commentary;
         manifest = folder.check();
         contents = manifest.contents();
-        String name = Backup.RESTORE_MARKER_PREFIX + manifest.id();
-        marker = new SourceFile(
-                name + ".sql",
-                "CREATE TABLE %s (unfinished BOOLEAN PRIMARY KEY, \"run %s\" BOOLEAN);"
-                        .formatted(name, UUID.randomUUID()));
+        marker = RestoreTable.MARKER.definition(manifest.id(), ", \"run %s\" BOOLEAN".formatted(UUID.randomUUID()));
         gate = LoadGate.of(manifest);
     }
 
     public Manifest restore(int jobsPerNode) throws IOException {
-        if (findMarker().isPresent()) {
+        Optional<SourceFile> earlier = findMarker();
+        if (earlier.isPresent()) {
             cluster.status().migration().ifPresent(running -> cluster.follow(running, _ -> {}));
             liveMarker = findMarker();
-            if (liveMarker.isEmpty() && namesIn(cluster.liveSources()).equals(namesIn(contents.graph()))) {
-                // That migration was the earlier run's last step.
+            if (liveMarker.isEmpty()) {
+                checkFinishedBy(earlier.get());
                 return manifest;
             }
             checkNothingWasAdded();
@@ -90,6 +88,7 @@ public final class RestoreRun {
                 && (status.tables() + status.views() > 0 || !status.sources().isEmpty())) {
             throw new Refused("The cluster is not empty, so nothing was restored. Start a new one for the backup.");
         }
+        checkKindsOfUsers();
         // Sources come last, and once they run the backup's rows would undo their changes.
         if (status.sources().isEmpty()) {
             loadUnder(tablesOnly(), status, jobsPerNode);
@@ -103,20 +102,33 @@ public final class RestoreRun {
         } else if (!namesIn(cluster.liveSources()).equals(namesIn(with(contents.graph(), marker)))) {
             throw new Refused(
                     "A source was declared before the rows and views were restored. Remove it, and restore again.");
+        } else {
+            apply(with(contents.graph(), marker));
         }
-        restoreUsers();
+        restoreUsers(earlier.isPresent());
         checkNotTakenOver();
         cluster.restoreSources(new Backup.RestoreSources(contents.sources(), contents.tables(), manifest.slots()))
                 .changes()
                 .forEach(commentary);
-        apply(contents.graph());
+        apply(contents.graph(), RestoreFence.lastToken(marker));
         return manifest;
     }
 
     private Optional<SourceFile> findMarker() {
         return cluster.liveSources().stream()
                 .filter(file -> file.path().equals(marker.path()))
+                .filter(file -> RestoreTable.MARKER.nameIn(List.of(file)).isPresent())
                 .findFirst();
+    }
+
+    private void checkFinishedBy(SourceFile earlierMarker) throws Refused {
+        if (cluster.migrationOf(RestoreFence.lastToken(earlierMarker))
+                .filter(last -> cluster.follow(last, _ -> {}).phase() == Phase.DONE)
+                .isEmpty()) {
+            throw new Refused(
+                    "Another migration has ended the restore, so the cluster may lack rows, users and sources of the backup."
+                            + " See shunt history, or start a new cluster for the backup.");
+        }
     }
 
     /** Earlier releases took anybody's migrations in mid-restore. */
@@ -181,10 +193,12 @@ public final class RestoreRun {
     }
 
     private void apply(List<SourceFile> graph) throws Refused {
+        apply(graph, RestoreFence.newToken(liveMarker));
+    }
+
+    private void apply(List<SourceFile> graph, String token) throws Refused {
         MigrationApi.ApplyReply reply = cluster.apply(MigrationApi.ApplyRequest.of(
-                new MigrationApi.PlanRequest(graph, OPTIONS, Optional.empty(), true).overwriting(true),
-                RestoreFence.newToken(liveMarker),
-                author));
+                new MigrationApi.PlanRequest(graph, OPTIONS, Optional.empty(), true).overwriting(true), token, author));
         Optional<String> trouble = reply.problem()
                 .map(Problem::message)
                 .or(() -> reply.migration()
@@ -237,23 +251,47 @@ public final class RestoreRun {
         }
     }
 
+    /** A user would get the grants of the backup's group of that name, and a group's members those of the backup's user. */
+    private void checkKindsOfUsers() throws Refused {
+        for (UserApi.User here : cluster.users()) {
+            if (contents.users().stream()
+                    .anyMatch(saved -> saved.name().equals(here.name()) && saved.group() != here.group())) {
+                throw new Refused(
+                        "\"%s\" is a %s here and a %s in the backup, whose grants it would get. Drop it, and restore again."
+                                .formatted(here.name(), kindOf(here.group()), kindOf(!here.group())));
+            }
+        }
+    }
+
+    private static String kindOf(boolean group) {
+        return group ? "role" : "user";
+    }
+
     /** Users that the cluster has already stay as they are, so whoever restores is not locked out halfway. */
-    private void restoreUsers() throws Refused {
+    private void restoreUsers(boolean resumes) throws Refused {
         Set<String> present = cluster.users().stream().map(UserApi.User::name).collect(Collectors.toSet());
+        checkKindsOfUsers();
+        List<String> dropped = resumes ? cluster.droppedUsers() : List.of();
         List<Users.Account> groupsFirst = contents.users().stream()
                 .sorted(Comparator.comparing(user -> !user.group()))
                 .toList();
         for (Users.Account user : groupsFirst) {
-            if (!present.contains(user.name())) {
+            if (dropped.contains(user.name())) {
+                commentary.accept("The %s \"%s\" is left out, as it was dropped during the restore."
+                        .formatted(kindOf(user.group()), user.name()));
+            } else if (!present.contains(user.name())) {
                 checkNotTakenOver();
                 var change = new UserChange(
                         user.group() ? UserChange.Kind.CREATE_GROUP : UserChange.Kind.CREATE,
                         user.name(),
                         Optional.of(user.role()),
                         user.verifier(),
-                        user.groups());
+                        user.groups().stream()
+                                .filter(group -> !dropped.contains(group))
+                                .toList());
                 cluster.changeUser(new UserApi.ChangeUser(author, change));
             }
         }
+        commentary.accept("Restored the users.");
     }
 }

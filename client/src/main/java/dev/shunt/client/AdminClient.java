@@ -42,7 +42,7 @@ import java.util.stream.Stream;
 import org.postgresql.Driver;
 
 /** Calls any {@link Procedure}, moving on from nodes that are dead, frozen, slow or cut off. */
-public final class AdminClient implements AutoCloseable {
+public class AdminClient implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(30);
     private static final Duration LONGEST_FAILOVER = Duration.ofSeconds(5);
     private static final Duration LOGIN_TIMEOUT = Duration.ofSeconds(2);
@@ -315,6 +315,11 @@ public final class AdminClient implements AutoCloseable {
 
     public List<UserApi.User> users() {
         return call(UserApi.USERS, Procedure.NOTHING, QUICK).users();
+    }
+
+    /** The users and groups that the cluster remembers as dropped. */
+    public List<String> droppedUsers() {
+        return call(UserApi.USERS, Procedure.NOTHING, QUICK).droppedNames().orElse(List.of());
     }
 
     public void changeUser(UserApi.ChangeUser request) {

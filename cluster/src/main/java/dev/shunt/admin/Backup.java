@@ -25,20 +25,6 @@ public interface Backup {
      */
     String RESTORE_TOKEN_PREFIX = "restore-";
 
-    /** Until a restore has ended, the graph has a table whose name begins with this. */
-    String RESTORE_MARKER_PREFIX = "shunt_restoring_";
-
-    static boolean isRestoreMarker(String table) {
-        return table.startsWith(RESTORE_MARKER_PREFIX);
-    }
-
-    /** While a restore loads rows, the graph also has a table whose name begins with this, and each batch writes to that. */
-    String RESTORE_GATE_PREFIX = "shunt_loading_";
-
-    static boolean isRestoreGate(String table) {
-        return table.startsWith(RESTORE_GATE_PREFIX);
-    }
-
     record Begin(int partsPerNode) {}
 
     /** The point stays pinned for a short while, and then for as long as a transaction reads one of the parts. */

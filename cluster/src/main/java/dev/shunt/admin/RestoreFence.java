@@ -25,6 +25,11 @@ public final class RestoreFence {
         return marker.map(RestoreFence::prefixFor).orElse(EMPTY_GRAPH) + UUID.randomUUID();
     }
 
+    /** That of the migration with which a run ends. By it another run tells a finished restore from one that was given up. */
+    public static String lastToken(SourceFile marker) {
+        return prefixFor(marker) + "last";
+    }
+
     /** Whether a migration with this token may begin on that version.  */
     public static boolean admits(String token, GraphVersion live) {
         if (token.startsWith(EMPTY_GRAPH)) {
@@ -38,17 +43,17 @@ public final class RestoreFence {
      * end it, by dropping its tables. Nor may they bring one of those back.
      */
     public static Optional<String> refusalOfEdits(String token, GraphVersion next) {
-        return next.catalog().tables().keySet().stream()
-                .filter(table -> Backup.isRestoreMarker(table) || Backup.isRestoreGate(table))
-                .findFirst()
+        return RestoreTable.MARKER
+                .nameIn(next.sources())
+                .or(() -> RestoreTable.GATE.nameIn(next.sources()))
                 .filter(_ -> !token.startsWith(Backup.RESTORE_TOKEN_PREFIX))
                 .map(table -> "Nothing was changed: %s.".formatted(unfinished(table)));
     }
 
     public static String unfinished(String table) {
         return ("the table %s marks a restore as unfinished. Run shunt restore again; or, to keep the cluster as it is,"
-                        + " apply its graph without any %s* or %s* table")
-                .formatted(table, Backup.RESTORE_MARKER_PREFIX, Backup.RESTORE_GATE_PREFIX);
+                        + " apply its graph without any %s or %s table")
+                .formatted(table, RestoreTable.MARKER.nameFor("*"), RestoreTable.GATE.nameFor("*"));
     }
 
     private static String prefixFor(SourceFile marker) {

@@ -2,6 +2,7 @@ package dev.shunt.admin;
 
 import dev.shunt.security.Role;
 import dev.shunt.security.UserChange;
+import dev.shunt.security.Users;
 import dev.shunt.security.scram.ScramVerifier;
 import dev.shunt.value.Since;
 import java.util.List;
@@ -22,7 +23,10 @@ public interface UserApi {
 
     Set<String> CHANGES = Set.of(CHANGE_USER.name(), CHANGE_OWN_PASSWORD.name());
 
-    record UserList(List<User> users) {}
+    /** @param droppedNames as in {@link Users} */
+    record UserList(
+            List<User> users,
+            @Since(Users.DROPPED_NAMES_LEVEL) Optional<List<String>> droppedNames) {}
 
     /** Or a group. */
     record User(String name, Role role, List<String> groups, boolean group) {}

@@ -13,12 +13,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Predicate;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
  * Every user and group, in order of name. The founder is always there and always an admin, so that somebody is.
  *
- * @param droppedNames of the users and groups that were dropped, for as long as the graph grants to them
+ * @param droppedNames of the users and groups that were dropped, for as long as the graph grants to them, or a restore is unfinished
  */
 public record Users(
         long version,
@@ -101,8 +102,13 @@ public record Users(
         return after(change, _ -> false);
     }
 
-    /** The next version. Throws if the change cannot be made. {@code hasGrants} says whether the live graph grants to a name. */
+    /** Outside a restore. */
     public Users after(UserChange change, Predicate<String> hasGrants) {
+        return after(change, hasGrants, false);
+    }
+
+    /** The next version. Throws if the change cannot be made. {@code hasGrants} says whether the live graph grants to a name. */
+    public Users after(UserChange change, Predicate<String> hasGrants, boolean inRestore) {
         Optional<Account> before = named(change.name());
         Optional<Account> after = switch (change.kind()) {
             case CREATE -> Optional.of(created(change, before));
@@ -134,16 +140,19 @@ public record Users(
         List<String> dropped = Stream.concat(
                         droppedNames.stream().flatMap(List::stream),
                         before.filter(_ -> after.isEmpty()).map(Account::name).stream())
-                .filter(hasGrants)
-                .toList();
-        if (after.isPresent() && dropped.contains(change.name())) {
+                .filter(name -> inRestore || hasGrants.test(name))
+                .collect(Collectors.toCollection(ArrayList::new));
+        if (after.isPresent() && dropped.remove(change.name()) && hasGrants.test(change.name())) {
             throw new SqlException(
                     SqlState.NOT_IN_PREREQUISITE_STATE,
                     ("the graph still has grants to the dropped user or role \"%s\", which a new one of that name would inherit;"
                                     + " delete those and apply first, or choose another name")
                             .formatted(change.name()));
         }
-        return new Users(version + 1, List.copyOf(next), Optional.of(dropped).filter(names -> !names.isEmpty()));
+        return new Users(
+                version + 1,
+                List.copyOf(next),
+                Optional.of(List.copyOf(dropped)).filter(names -> !names.isEmpty()));
     }
 
     private Account created(UserChange change, Optional<Account> existing) {

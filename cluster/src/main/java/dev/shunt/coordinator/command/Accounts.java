@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.command;
 
+import dev.shunt.admin.RestoreTable;
 import dev.shunt.admin.UserApi;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Step;
@@ -24,9 +25,12 @@ final class Accounts {
     }
 
     UserApi.UserList list() {
-        return new UserApi.UserList(term.state().users().accounts().stream()
-                .map(account -> new UserApi.User(account.name(), account.role(), account.groups(), account.group()))
-                .toList());
+        return new UserApi.UserList(
+                term.state().users().accounts().stream()
+                        .map(account ->
+                                new UserApi.User(account.name(), account.role(), account.groups(), account.group()))
+                        .toList(),
+                term.state().users().droppedNames());
     }
 
     CompletableFuture<UserApi.Changed> changeOwnPassword(UserApi.OwnPassword request) {
@@ -42,7 +46,7 @@ final class Accounts {
                 .isPresent()) {
             throw changedMeanwhile();
         }
-        Users next = users.after(change, this::hasGrants);
+        Users next = users.after(change, this::hasGrants, isInRestore());
         return term.append(new Step.ChangeUsers(next)).thenApply(verdict -> {
             if (!verdict.applied()) {
                 throw changedMeanwhile();
@@ -67,6 +71,13 @@ final class Accounts {
         return term.shape().featureLevel() >= Users.DROPPED_NAMES_LEVEL
                 && term.state().journal().live().catalog().grants().byName().values().stream()
                         .anyMatch(grant -> grant.isTo(Set.of(name)));
+    }
+
+    private boolean isInRestore() {
+        return term.shape().featureLevel() >= Users.DROPPED_NAMES_LEVEL
+                && RestoreTable.MARKER
+                        .nameIn(term.state().journal().live().sources())
+                        .isPresent();
     }
 
     private static SqlException changedMeanwhile() {

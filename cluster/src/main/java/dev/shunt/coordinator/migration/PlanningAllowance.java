@@ -1,6 +1,6 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.Backup;
+import dev.shunt.admin.RestoreTable;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.memory.NodeShare;
@@ -69,7 +69,7 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
 
         // Anyone can make such a table, so what a restore is allowed must be safe too.
         boolean restores = Stream.concat(edited.stream(), live.catalog().tables().keySet().stream())
-                .anyMatch(Backup::isRestoreMarker);
+                .anyMatch(RestoreTable.MARKER::mayBeNamed);
         long most = restores ? bytes + BYTES_FOR_THE_TABLES_OF_A_RESTORE : bytes;
         return PlanningLimit.call(
                 keptBytes -> {

@@ -1,8 +1,8 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.Backup;
 import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.MigrationApi.Undo;
+import dev.shunt.admin.RestoreTable;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -44,8 +44,9 @@ public final class Reversals {
     /** A restore that finds its marker carries on, and would load its rows over all that has been written since. */
     private static Undo unlessItReopensARestore(Undo undo) {
         return undo.edits().stream()
-                .filter(edit ->
-                        Backup.isRestoreMarker(edit.name()) && edit.after().isPresent())
+                .filter(edit -> edit.after()
+                        .filter(text -> RestoreTable.MARKER.isDefinedBy(edit.name(), text.sql()))
+                        .isPresent())
                 .findFirst()
                 .map(marker -> Undo.refused(
                         "Cannot revert that: it would bring back %s, which marks a restore as unfinished. Nothing was changed."

@@ -1,7 +1,7 @@
 package dev.shunt.coordinator.traffic;
 
-import dev.shunt.admin.Backup;
 import dev.shunt.admin.RestoreFence;
+import dev.shunt.admin.RestoreTable;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.planner.GraphVersion;
@@ -24,9 +24,10 @@ final class RestoredTables {
         if (version != live.number()) {
             version = live.number();
             Map<String, Catalog.Writable> tables = live.catalog().tables();
-            marker = tables.keySet().stream().filter(Backup::isRestoreMarker).findFirst();
+            marker = RestoreTable.MARKER.nameIn(live.sources());
+            Optional<String> gate = RestoreTable.GATE.nameIn(live.sources());
             passes = tables.keySet().stream()
-                    .filter(table -> Backup.isRestoreGate(table) || table.equals(ClockTables.TICKS))
+                    .filter(table -> gate.equals(Optional.of(table)) || table.equals(ClockTables.TICKS))
                     .map(table -> WritePart.fingerprint(tables.get(table)))
                     .collect(Collectors.toSet());
         }
