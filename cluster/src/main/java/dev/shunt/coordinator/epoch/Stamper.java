@@ -32,6 +32,7 @@ final class Stamper {
     private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
 
     private final LeaderTerm term;
+ private final Duration beganAt;
 
     /** Those that have not been written since their last stamp. */
     private final Set<StoreId> unchanged = new HashSet<>();
@@ -49,6 +50,7 @@ final class Stamper {
 
     Stamper(LeaderTerm term) {
         this.term = term;
+beganAt = term.loop().now();
     }
 
     void epochEnded(
@@ -115,9 +117,7 @@ final class Stamper {
                 whole,
                 readers,
                 Optional.of(true).filter(_ -> term.shape().featureLevel() >= 5),
-                term.clock()
-                        .sinceJump()
-                        .map(Duration::toMillis)
+Optional.of(term.loop().since(beganAt).toMillis())
                         .filter(_ -> term.shape().featureLevel() >= 5));
     }
 

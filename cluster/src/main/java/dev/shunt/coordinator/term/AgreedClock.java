@@ -43,7 +43,6 @@ public final class AgreedClock {
     private boolean isSet;
     private boolean wasConfirmed;
     private Optional<Duration> jumpSeenAt = Optional.empty();
-    private Optional<Duration> jumpedAt = Optional.empty();
 
     /** @param loggedMillis the last time in the log, which decides between two clocks that disagree */
     AgreedClock(EventLoop loop, Supplier<ClusterShape> shape, long loggedMillis) {
@@ -80,11 +79,6 @@ public final class AgreedClock {
                 .filter(_ -> isSet && !wasConfirmed && !surround(clocks(), offset));
     }
 
-    /** Since the time last followed a jump, if it has under this coordinator. */
-    public synchronized Optional<Duration> sinceJump() {
-        return jumpedAt.map(loop::since);
-    }
-
     synchronized long millis() {
         review();
         return loop.now().toMillis() + offset;
@@ -99,7 +93,6 @@ public final class AgreedClock {
         } else if ((isConfirmed && !wasConfirmed)
                 || jumpSeenAt.filter(at -> hasPassed(PATIENCE, at)).isPresent()) {
             LOG.warn("the cluster's time follows the nodes' clocks by a jump of {} ms", median - offset);
-            jumpedAt = Optional.of(loop.now());
             follow(median);
         } else if (jumpSeenAt.isEmpty()) {
             jumpSeenAt = Optional.of(loop.now());

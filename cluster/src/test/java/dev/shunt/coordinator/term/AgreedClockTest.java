@@ -72,11 +72,9 @@ class AgreedClockTest {
         assertThat(clock.doubt()).get().asString().contains("jumped");
         run(clock, 1, 0);
         assertThat(clock.doubt()).isEmpty();
-        assertThat(clock.sinceJump()).isEmpty();
 
         run(clock, 15, error);
         assertThat(clock.time()).contains(time(error, true));
-        assertThat(clock.sinceJump()).contains(Duration.ofSeconds(3));
     }
 
     @Test

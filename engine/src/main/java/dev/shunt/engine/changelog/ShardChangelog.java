@@ -1,5 +1,6 @@
 package dev.shunt.engine.changelog;
 
+import dev.shunt.value.Since;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
@@ -79,12 +80,21 @@ public final class ShardChangelog {
     /** @param bulk whether it has one position, and its rows no stamp columns */
     record Segment(String trace, boolean bulk, ChangePosition last, long firstMillis, long lastMillis) {}
 
-    record Note(Head head, List<Segment> segments) {}
+    /**
+     * The time by which changes age: the sum of what each generation has run, up to its last stamp. No wall clock can advance it.
+     *
+     * @param generationBeganAt its reading when the generation of the last stamp began
+     */
+    record Clock(long millis, long generationBeganAt) {}
+
+    /** Without a clock, the segments have times of day. */
+    record Note(Head head, List<Segment> segments, @Since(5) Optional<Clock> clock) {}
 
     private final Store.Output output;
     private final OutputOperator operator;
     private final Map<String, Trace> traces;
     private final Optional<Head> head;
+    private final Optional<Clock> clock;
     private final List<Segment> segments;
 
     public ShardChangelog(StateReader state, Store.Output output) {
@@ -93,6 +103,7 @@ public final class ShardChangelog {
         traces = new HashMap<>(state.traces(Space.of(output.id())));
         Optional<Note> note = state.note(Space.of(output.id())).map(bytes -> Codec.decode(bytes, Note.class));
         head = note.map(Note::head);
+        clock = note.flatMap(Note::clock);
         segments = new ArrayList<>(note.map(Note::segments).orElse(List.of()));
     }
 
@@ -127,15 +138,21 @@ public final class ShardChangelog {
         ChangePosition oldest = head.map(old -> old.bounds.oldest()).orElse(stamp.position());
         boolean advances =
                 head.map(old -> !old.bounds.newest().equals(stamp.position())).orElse(true);
+        Optional<Clock> nextClock = clockAt(stamp);
+        long now = nextClock.map(Clock::millis).orElse(stamp.atMillis());
+        if (clock.isPresent() != nextClock.isPresent()) {
+            // Nobody knows whether those times of day were right.
+            segments.replaceAll(old -> new Segment(old.trace, old.bulk, old.last, now, now));
+        }
         Trace pending = trace(operator.pendingPart());
         if (advances && pending.storedRows() > 0) {
             traces.remove(operator.pendingPart());
             traces.put(OutputOperator.STAMPED, trace(OutputOperator.STAMPED).plus(pending, work));
             if (head.isPresent()) {
-                append(pending, stamp, work);
+                append(pending, stamp, now, work);
             }
         }
-        while (!segments.isEmpty() && stamp.expires(segments.getFirst().lastMillis, output.keptMillis())) {
+        while (!segments.isEmpty() && now - segments.getFirst().lastMillis > output.keptMillis()) {
             Segment expired = segments.removeFirst();
             traces.remove(expired.trace);
             oldest = expired.last;
@@ -151,12 +168,18 @@ public final class ShardChangelog {
                 .forEach(grantee -> grantedFrom.put(grantee, earlier.getOrDefault(grantee, stamp.position())));
         var next = new Head(new Changelog.Bounds(id, oldest, stamp.position()), stamp.checkpoint(), grantedFrom);
         state.put(Space.of(output.id()), traces);
-        state.note(Space.of(output.id()), Codec.encode(new Note(next, segments)));
+        state.note(Space.of(output.id()), Codec.encode(new Note(next, segments, nextClock)));
     }
 
-    private void append(Trace changes, Stamp stamp, WorkContext work) {
+    private Optional<Clock> clockAt(Stamp stamp) {
+        long beganAt = clock.map(last ->
+                        head.orElseThrow().checkpoint.generation() == stamp.checkpoint().generation() ? last.generationBeganAt : last.millis)
+                .orElse(0L);
+        return stamp.generationMillis().map(millis -> new Clock(beganAt + millis, beganAt));
+    }
+
+    private void append(Trace changes, Stamp stamp, long now, WorkContext work) {
         String name = "changes from " + stamp.position();
-        long now = stamp.atMillis();
         if (changes.storedRows() > work.sizes().bufferRows()
                 || changes.runs().stream().mapToLong(Run::bytes).sum() > MOST_COPIED_BYTES) {
             traces.put(name, changes);

@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param checkpoint the one that will hold it. Until that is recorded a replay may end its epochs elsewhere, so nobody may see it
  * @param readers the grantees who may read each output's view at this position
  * @param idsByOutput present if changelogs that begin together are to get different ids
- * @param millisSinceJump by the monotonic clock, if the time of day has jumped
+ * @param generationMillis how long the generation has run, by its coordinator's monotonic clock
  */
 public record Stamp(
         ChangePosition position,
@@ -23,18 +23,13 @@ public record Stamp(
         List<StoreId> outputs,
         Map<StoreId, List<String>> readers,
         @Since(5) Optional<Boolean> idsByOutput,
-        @Since(5) Optional<Long> millisSinceJump) {
+        @Since(5) Optional<Long> generationMillis) {
     /** A bookmark has room for so many in each millisecond, until the year 2120. */
     private static final long IDS_PER_MILLISECOND = 1_000_000;
 
-    /** One for a graph without grants. */
+    /** One for a graph without grants, in a generation that began at the time 0. */
     public Stamp(ChangePosition position, CheckpointId checkpoint, long atMillis, List<StoreId> outputs) {
-        this(position, checkpoint, atMillis, outputs, Map.of(), Optional.of(true), Optional.empty());
-    }
-
-    /** A change from before a jump of the time may be much younger than it looks. */
-    boolean expires(long changedAtMillis, long keptMillis) {
-        return Math.min(atMillis - changedAtMillis, millisSinceJump.orElse(Long.MAX_VALUE)) > keptMillis;
+        this(position, checkpoint, atMillis, outputs, Map.of(), Optional.of(true), Optional.of(atMillis));
     }
 
     /** For a changelog that begins with this stamp. */

@@ -1,5 +1,20 @@
 package dev.shunt.engine.changelog;
 
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.LongForm;
+import dev.shunt.value.Lists;
+import dev.shunt.trace.Trace;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Run;
+import dev.shunt.storage.StateReader;
+import dev.shunt.storage.ShardState;
+import dev.shunt.operator.output.OutputOperator;
+import dev.shunt.database.Changelog;
+import dev.shunt.codec.Codec;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.codec.Since;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.Field;
@@ -51,23 +66,45 @@ class ShardChangelogTest {
     }
 
     @Test
-    void afterAJumpOfTheTimeNothingExpiresUntilItsPeriodHasTrulyPassed() {
-        assertThat(aDayLater(Optional.empty()).expires(0, output.keptMillis())).isTrue();
-        assertThat(aDayLater(Optional.of(3_000L)).expires(0, output.keptMillis()))
-                .isFalse();
-        assertThat(aDayLater(Optional.of(3_600_001L)).expires(0, output.keptMillis()))
-                .isTrue();
+    void changesAgeByTheTimeThatGenerationsHaveRunWhateverTheWallClocksSay() {
+        long minute = 60_000;
+        long day = 1_440 * minute;
+        ChangePosition start = oldestAfterAStamp(1, day, Optional.of(0L));
+        change();
+
+        assertThat(oldestAfterAStamp(1, 0, Optional.of(100 * minute))).isEqualTo(start);
+        assertThat(oldestAfterAStamp(1, day, Optional.of(130 * minute))).isEqualTo(start);
+        assertThat(oldestAfterAStamp(2, 2 * day, Optional.of(20 * minute))).isEqualTo(start);
+        assertThat(oldestAfterAStamp(5, 3 * day, Optional.of(10 * minute))).isEqualTo(start);
+        assertThat(oldestAfterAStamp(5, 0, Optional.of(10 * minute + 1))).isGreaterThan(start);
     }
 
-    private Stamp aDayLater(Optional<Long> millisSinceJump) {
-        return new Stamp(
-                new ChangePosition(1, 1),
-                new CheckpointId(1, 1),
-                86_400_000,
-                List.of(output.id()),
-                Map.of(),
-                Optional.of(true),
-                millisSinceJump);
+    @Test
+    void changesFromBeforeLevelFiveAreKeptForOneMorePeriod() {
+        long today = 1_800_000_000_000L;
+        ChangePosition start = oldestAfterAStamp(1, today, Optional.empty());
+        change();
+
+        assertThat(oldestAfterAStamp(1, today, Optional.empty())).isEqualTo(start);
+        assertThat(oldestAfterAStamp(1, today, Optional.of(5_000_000L))).isEqualTo(start);
+        assertThat(oldestAfterAStamp(1, today, Optional.of(8_600_000L))).isEqualTo(start);
+        assertThat(oldestAfterAStamp(1, today, Optional.of(8_600_001L))).isGreaterThan(start);
+    }
+
+    private void change() {
+        var operator = new OutputOperator(output);
+        BatchShape shape = OutputOperator.shapeOf(1);
+        var row = new WeightedBatch(new Vector[] {new Vector.Longs(LongForm.INTEGER, new long[] {7}, null)}, new long[] {1}, 1);
+        Run run = Run.onHeap(shape, List.of(row), WorkContext.ofQuery(_ -> {}));
+        state.put(Space.of(output.id()), Map.of(operator.pendingPart(), Trace.empty(shape).attach(run)));
+    }
+
+    private ChangePosition oldestAfterAStamp(long generation, long wallMillis, Optional<Long> generationMillis) {
+        point++;
+        var stamp = new Stamp(new ChangePosition(1, point), new CheckpointId(generation, point), wallMillis,
+                List.of(output.id()), Map.of(), Optional.of(true), generationMillis);
+        new ShardChangelog(state, output).stamp(stamp, state, WorkContext.ofQuery(_ -> {}));
+        return new ShardChangelog(state, output).head().orElseThrow().bounds().oldest();
     }
 
     private long idAfterAStampIn(long generation) {
