@@ -32,7 +32,7 @@ final class Stamper {
     private static final Duration IDLE_INTERVAL = Duration.ofMinutes(1);
 
     private final LeaderTerm term;
- private final Duration beganAt;
+    private final Duration beganAt;
 
     /** Those that have not been written since their last stamp. */
     private final Set<StoreId> unchanged = new HashSet<>();
@@ -50,7 +50,7 @@ final class Stamper {
 
     Stamper(LeaderTerm term) {
         this.term = term;
-beganAt = term.loop().now();
+        beganAt = term.loop().now();
     }
 
     void epochEnded(
@@ -117,7 +117,7 @@ beganAt = term.loop().now();
                 whole,
                 readers,
                 Optional.of(true).filter(_ -> term.shape().featureLevel() >= 5),
-Optional.of(term.loop().since(beganAt).toMillis())
+                Optional.of(term.loop().since(beganAt).toMillis())
                         .filter(_ -> term.shape().featureLevel() >= 5));
     }
 

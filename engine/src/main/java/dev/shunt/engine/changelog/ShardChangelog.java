@@ -1,6 +1,5 @@
 package dev.shunt.engine.changelog;
 
-import dev.shunt.value.Since;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
@@ -18,6 +17,7 @@ import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.Lists;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.Since;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
@@ -172,8 +172,10 @@ public final class ShardChangelog {
     }
 
     private Optional<Clock> clockAt(Stamp stamp) {
-        long beganAt = clock.map(last ->
-                        head.orElseThrow().checkpoint.generation() == stamp.checkpoint().generation() ? last.generationBeganAt : last.millis)
+        long beganAt = clock.map(last -> head.orElseThrow().checkpoint.generation()
+                                == stamp.checkpoint().generation()
+                        ? last.generationBeganAt
+                        : last.millis)
                 .orElse(0L);
         return stamp.generationMillis().map(millis -> new Clock(beganAt + millis, beganAt));
     }

@@ -1,29 +1,22 @@
 package dev.shunt.engine.changelog;
 
-import dev.shunt.value.vector.Vector;
-import dev.shunt.value.LongForm;
-import dev.shunt.value.Lists;
-import dev.shunt.trace.Trace;
-import dev.shunt.trace.Space;
-import dev.shunt.trace.Run;
-import dev.shunt.storage.StateReader;
-import dev.shunt.storage.ShardState;
-import dev.shunt.operator.output.OutputOperator;
-import dev.shunt.database.Changelog;
-import dev.shunt.codec.Codec;
-import dev.shunt.batch.WeightedBatch;
-import dev.shunt.batch.PositionRange;
-import dev.shunt.batch.BatchShape;
-import dev.shunt.codec.Since;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.Field;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.operator.output.OutputOperator;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.memory.MemoryState;
+import dev.shunt.trace.Run;
+import dev.shunt.trace.Space;
+import dev.shunt.trace.Trace;
+import dev.shunt.value.LongForm;
 import dev.shunt.value.Type;
+import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import java.util.List;
 import java.util.Map;
@@ -94,15 +87,24 @@ class ShardChangelogTest {
     private void change() {
         var operator = new OutputOperator(output);
         BatchShape shape = OutputOperator.shapeOf(1);
-        var row = new WeightedBatch(new Vector[] {new Vector.Longs(LongForm.INTEGER, new long[] {7}, null)}, new long[] {1}, 1);
+        var row = new WeightedBatch(
+                new Vector[] {new Vector.Longs(LongForm.INTEGER, new long[] {7}, null)}, new long[] {1}, 1);
         Run run = Run.onHeap(shape, List.of(row), WorkContext.ofQuery(_ -> {}));
-        state.put(Space.of(output.id()), Map.of(operator.pendingPart(), Trace.empty(shape).attach(run)));
+        state.put(
+                Space.of(output.id()),
+                Map.of(operator.pendingPart(), Trace.empty(shape).attach(run)));
     }
 
     private ChangePosition oldestAfterAStamp(long generation, long wallMillis, Optional<Long> generationMillis) {
         point++;
-        var stamp = new Stamp(new ChangePosition(1, point), new CheckpointId(generation, point), wallMillis,
-                List.of(output.id()), Map.of(), Optional.of(true), generationMillis);
+        var stamp = new Stamp(
+                new ChangePosition(1, point),
+                new CheckpointId(generation, point),
+                wallMillis,
+                List.of(output.id()),
+                Map.of(),
+                Optional.of(true),
+                generationMillis);
         new ShardChangelog(state, output).stamp(stamp, state, WorkContext.ofQuery(_ -> {}));
         return new ShardChangelog(state, output).head().orElseThrow().bounds().oldest();
     }
