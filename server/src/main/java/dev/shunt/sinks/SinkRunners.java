@@ -16,6 +16,7 @@ public final class SinkRunners implements SinkHost {
     private final Ledger ledger;
     private final Feeds feeds;
     private final Map<String, SinkRunner> runners = new TreeMap<>();
+    private volatile SinkBuffers buffers = SinkBuffers.amongSinks(0);
 
     public SinkRunners(Database database, Ledger ledger) {
         this.database = database;
@@ -40,8 +41,10 @@ public final class SinkRunners implements SinkHost {
     }
 
     private void runOnly(Map<String, DeclaredSink> wanted) {
+        int before = buffers.bytes();
+        buffers = SinkBuffers.amongSinks(wanted.size());
         for (String name : List.copyOf(runners.keySet())) {
-            if (!runners.get(name).sink().equals(wanted.get(name))) {
+            if (buffers.bytes() < before || !runners.get(name).sink().equals(wanted.get(name))) {
                 runners.remove(name).stop();
             }
         }
@@ -58,7 +61,7 @@ public final class SinkRunners implements SinkHost {
                 sink.resetAtMillis(),
                 System.currentTimeMillis());
         return SinkRunner.start(name, sink, runner -> {
-            try (var topic = new SinkTopic(sink.spec().kafka())) {
+            try (var topic = new SinkTopic(sink.spec().kafka(), buffers)) {
                 new SinkRun(database, feeds, () -> ledger.state().journal(), runner, topic, ownership).run();
             }
         });

@@ -3,6 +3,7 @@ package dev.shunt.sinks;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SinkSpec;
 import dev.shunt.sources.kafka.ClientSettings;
+import dev.shunt.sources.kafka.Polls;
 import dev.shunt.sources.sink.Halt;
 import java.time.Duration;
 import java.util.HashMap;
@@ -20,7 +21,6 @@ import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.clients.producer.KafkaProducer;
 import org.apache.kafka.clients.producer.Producer;
@@ -31,7 +31,6 @@ import org.apache.kafka.common.KafkaFuture;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.errors.InterruptException;
 import org.apache.kafka.common.errors.UnknownTopicOrPartitionException;
-import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 import org.apache.kafka.common.serialization.ByteArraySerializer;
 import org.apache.kafka.common.utils.Utils;
 
@@ -50,12 +49,11 @@ final class SinkTopic implements AutoCloseable {
     private boolean inTransaction;
     private long uncommitted;
 
-    SinkTopic(SinkSpec.Topic spec) {
+    SinkTopic(SinkSpec.Topic spec, SinkBuffers buffers) {
         topic = spec.topic();
         group = "shunt-sink-" + topic;
         var properties = new Properties();
         properties.put(ProducerConfig.MAX_BLOCK_MS_CONFIG, PATIENCE.toMillis());
-        properties.put(ProducerConfig.BATCH_SIZE_CONFIG, 256 << 10);
         properties.put(ConsumerConfig.DEFAULT_API_TIMEOUT_MS_CONFIG, (int) PATIENCE.toMillis());
         properties.put(ConsumerConfig.MAX_POLL_RECORDS_CONFIG, 10_000);
         spec.propertiesFile().ifPresent(file -> ClientSettings.load(file, properties));
@@ -66,11 +64,12 @@ final class SinkTopic implements AutoCloseable {
         properties.put(ConsumerConfig.ALLOW_AUTO_CREATE_TOPICS_CONFIG, false);
         properties.put(ConsumerConfig.AUTO_OFFSET_RESET_CONFIG, "earliest");
         properties.put(ConsumerConfig.ISOLATION_LEVEL_CONFIG, "read_committed");
-        consumer = ClientSettings.open(
-                properties, all -> new KafkaConsumer<>(all, new ByteArrayDeserializer(), new ByteArrayDeserializer()));
+        consumer = ClientSettings.open(properties, all -> Polls.newConsumer(buffers.sizing(all)));
         try {
             producer = ClientSettings.open(
-                    properties, all -> new KafkaProducer<>(all, new ByteArraySerializer(), new ByteArraySerializer()));
+                    properties,
+                    all -> new KafkaProducer<>(
+                            buffers.sizing(all), new ByteArraySerializer(), new ByteArraySerializer()));
         } catch (Halt refused) {
             consumer.close(CloseOptions.timeout(Duration.ZERO));
             throw refused;
@@ -136,7 +135,7 @@ final class SinkTopic implements AutoCloseable {
         consumer.seekToBeginning(partitions);
         var ends = new HashMap<>(consumer.endOffsets(partitions));
         while (!ends.isEmpty()) {
-            ConsumerRecords<byte[], byte[]> records = consumer.poll(Duration.ofMillis(200));
+            ConsumerRecords<byte[], byte[]> records = Polls.takeFew(consumer, Duration.ofMillis(200));
             records.forEach(each -> reader.accept(each.partition(), each.key(), each.value()));
             if (records.isEmpty()) {
                 // A poll does not say that the brokers are away, and this does.

@@ -17,6 +17,8 @@ public enum NodeShare {
     LOG(16),
     /** What waits to be sent to other nodes. */
     SEND_QUEUES(3),
+    /** The buffers of all sinks' clients of Kafka. */
+    SINKS(8),
     PLANNING(4),
     /** The rows from which a migration is estimated. */
     SAMPLES(8),

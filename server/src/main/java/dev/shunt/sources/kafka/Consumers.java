@@ -6,7 +6,6 @@ import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerConfig;
-import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.common.serialization.ByteArrayDeserializer;
 
 /** Makes a source's clients, from the operator's file of properties and the settings that exactness depends on. */
@@ -14,10 +13,7 @@ final class Consumers {
     private Consumers() {}
 
     static Consumer<byte[], byte[]> open(SourceSpec.Kafka spec, String source) {
-        return connect(
-                spec,
-                source,
-                properties -> new KafkaConsumer<>(properties, new MeteredDeserializer(), new MeteredDeserializer()));
+        return connect(spec, source, Polls::newConsumer);
     }
 
     /** A consumer does not tell a topic's id. */

@@ -4,9 +4,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Properties;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
+import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
@@ -16,7 +18,7 @@ import org.apache.kafka.common.header.Headers;
  * Polls a consumer for a number of bytes. Kafka's own limits count compressed bytes, and 8 MB of those can be gigabytes of records. But the
  * consumer inflates only the records that a poll returns, so it is asked for a few at a time.
  */
-final class Polls {
+public final class Polls {
     /** The consumer's {@code max.poll.records}. */
     static final int RECORDS_AT_A_TIME = 16;
 
@@ -26,6 +28,11 @@ final class Polls {
     private static final int OVERHEAD_BYTES = 200;
 
     private Polls() {}
+
+    /** Only such a consumer's polls can be ended by their bytes. */
+    public static Consumer<byte[], byte[]> newConsumer(Properties properties) {
+        return new KafkaConsumer<>(properties, new MeteredDeserializer(), new MeteredDeserializer());
+    }
 
     /**
      * Gives what is at hand, until that is {@code enoughBytes}. Records that begin beyond twice as much are left in Kafka, and are
@@ -55,7 +62,7 @@ final class Polls {
     }
 
     /** One poll. All its records but the last come to at most {@link #MOST_BYTES}. */
-    static ConsumerRecords<byte[], byte[]> takeFew(Consumer<byte[], byte[]> consumer, Duration timeout) {
+    public static ConsumerRecords<byte[], byte[]> takeFew(Consumer<byte[], byte[]> consumer, Duration timeout) {
         return MeteredDeserializer.within(MOST_BYTES, () -> consumer.poll(timeout));
     }
 
