@@ -62,6 +62,12 @@ class CrowdedNodeIT {
     }
 
     @Test
+    void soIsAnInsertOfVeryManyShortRows() {
+        assertThat(outcome(List.of("INSERT INTO notes (id) VALUES " + "(1),".repeat(950_000) + "(1)")))
+                .isEqualTo("54000");
+    }
+
+    @Test
     void hundredsOfTransactionsOfMiddlingStatementsWaitOrAreRefused() {
         String update = "UPDATE notes SET body = '€%s' WHERE false".formatted("x".repeat(250_000));
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {

@@ -6,6 +6,7 @@ import dev.shunt.pgwire.message.Backend;
 import dev.shunt.pgwire.message.FatalException;
 import dev.shunt.pgwire.message.Frontend;
 import dev.shunt.pgwire.message.FrontendMessage;
+import dev.shunt.pgwire.message.MessageMemory;
 import dev.shunt.session.Arguments;
 import dev.shunt.session.Client;
 import dev.shunt.session.Prepared;
@@ -51,7 +52,7 @@ final class ClientConnection implements Client {
         try (memory;
                 Session session = sessions.open(this, guest.login(), guest.settings())) {
             replies.welcome(session, admission.apply(session));
-            frontend.room().overdrawWhile(session::isOverdrawn);
+            frontend.room().assignTo(new RoomHolder(session));
             converse(session);
         }
     }
@@ -101,6 +102,18 @@ final class ClientConnection implements Client {
         statements.deallocate(name);
     }
 
+    private record RoomHolder(Session session) implements MessageMemory.Holder {
+        @Override
+        public boolean isOverdrawn() {
+            return session.isOverdrawn();
+        }
+
+        @Override
+        public void awaitInterruptibly(Runnable wait) {
+            session.awaitInterruptibly(wait);
+        }
+    }
+
     private void converse(Session session) {
         var extended = new ExtendedProtocol(session, statements, memory, backend, replies);
 
@@ -108,11 +121,10 @@ final class ClientConnection implements Client {
         boolean skippingToSync = false;
         boolean betweenBatches = true;
         boolean clientMayHaveWaited = true;
-        for (FrontendMessage next = next(session, true); next.type() != 'X'; next = next(session, betweenBatches)) {
+        for (FrontendMessage next = next(session, true, true);
+                next.type() != 'X';
+                next = next(session, betweenBatches, clientMayHaveWaited)) {
             FrontendMessage message = next;
-            if (clientMayHaveWaited) {
-                session.forgetCancel();
-            }
             betweenBatches = message.type() == 'S' || (message.type() == 'Q' && !skippingToSync);
             clientMayHaveWaited = betweenBatches || message.type() == 'H';
             if (betweenBatches) {
@@ -133,13 +145,16 @@ final class ClientConnection implements Client {
     }
 
     /** Only a client that holds nothing, not even part of a batch or of a message, may be silent for ever. */
-    private FrontendMessage next(Session session, boolean betweenBatches) {
-        if (betweenBatches && session.status() == Session.Status.IDLE) {
+    private FrontendMessage next(Session session, boolean betweenBatches, boolean clientMayHaveWaited) {
+        Duration limit = session.settings().idleTransactionLimit();
+        if (clientMayHaveWaited) {
             frontend.release();
-            frontend.allowSilence(Duration.ZERO);
+            frontend.allowSilence(betweenBatches && session.status() == Session.Status.IDLE ? Duration.ZERO : limit);
             var _ = frontend.peekType();
+            // A later request is meant for this message, which may have to wait for memory.
+            session.forgetCancel();
         }
-        frontend.allowSilence(session.settings().idleTransactionLimit());
+        frontend.allowSilence(limit);
         return frontend.read();
     }
 

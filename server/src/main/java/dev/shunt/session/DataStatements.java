@@ -61,8 +61,7 @@ final class DataStatements {
 
     private static final int LARGE_STATEMENT_CHARACTERS = 256 << 10;
 
-    /** A literal of a few characters becomes two or three objects when it is bound. */
-    private static final int BOUND_BYTES_PER_CHARACTER = 8;
+    private static final long MOST_BYTES_BESIDE_A_MESSAGE = 3 << 20;
 
     private final GuardedDatabase database;
     private final Access access;
@@ -413,7 +412,7 @@ final class DataStatements {
 
     /** Ordinary writes find room beside their message, and so do not wait behind bulk loads. */
     void makeRoomToBind(long bytes) {
-        if (bytes > (long) BOUND_BYTES_PER_CHARACTER * LARGE_STATEMENT_CHARACTERS || !client.tryBorrow(bytes)) {
+        if (bytes > MOST_BYTES_BESIDE_A_MESSAGE || !client.tryBorrow(bytes)) {
             transaction.makeRoom(bytes);
         }
     }
@@ -421,10 +420,10 @@ final class DataStatements {
     /** The statements of a short text are all bound ahead. */
     private void makeRoomToBind(Prepared statement) {
         if (statement.isWrite() || statement.sql().length() > LARGE_STATEMENT_CHARACTERS) {
-            makeRoomToBind((long) BOUND_BYTES_PER_CHARACTER
-                    * (statement.length() <= LARGE_STATEMENT_CHARACTERS
-                            ? statement.length()
-                            : statement.sql().length()));
+            makeRoomToBind(
+                    statement.length() <= LARGE_STATEMENT_CHARACTERS
+                            ? statement.bytesToBindItsText()
+                            : statement.bytesToBind());
         }
     }
 

@@ -33,6 +33,8 @@ public final class Prepared {
     /** For its syntax tree, its bound form and its plan. */
     private static final long BYTES_PER_TOKEN = 200;
 
+    /** Such a write has no syntax tree. A literal and its comma become two or three objects, and so do a row's brackets. */
+    private static final long BYTES_PER_TOKEN_OF_LITERALS = 24;
     /** Its plan is not kept. */
     private static final long BYTES_PER_TOKEN_OF_A_WRITE = 100;
 
@@ -47,6 +49,7 @@ public final class Prepared {
     private final LongConsumer reserve;
     private final LongConsumer makeRoom;
     private final Span text;
+    private final int tokens;
     /** Present for a query that needs the system tables: what is bound in its place, if it cannot be bound itself. */
     private final Optional<SystemQuery> systemQuery;
 
@@ -75,6 +78,7 @@ public final class Prepared {
     private Prepared(
             Command command,
             Span text,
+            int tokens,
             List<Type> parameterTypes,
             long parsedBytes,
             LongConsumer reserve,
@@ -83,6 +87,7 @@ public final class Prepared {
         this.reserve = reserve;
         this.parsedBytes = parsedBytes;
         this.text = text;
+        this.tokens = tokens;
         this.command = command;
         this.systemQuery = command instanceof Command.Data && !(command instanceof Command.Modify)
                 ? SystemQuery.of(sql().text())
@@ -99,14 +104,15 @@ public final class Prepared {
     public static List<Prepared> parse(
             String script, List<Type> parameterTypes, LongConsumer reserve, LongConsumer makeRoom) {
         var statements = new ArrayList<Prepared>();
-        Span.of(script).forEachStatement(sql -> {
+        Span.of(script).forEachStatement((sql, tokens) -> {
             long bytes = BYTES_PER_STATEMENT
-                    + (isPlainWrite(sql) ? 0 : BYTES_PER_CHARACTER * sql.length() + BYTES_PER_TOKEN * sql.tokenCount());
+                    + (isPlainWrite(sql) ? 0 : BYTES_PER_CHARACTER * sql.length() + BYTES_PER_TOKEN * tokens);
             reserve.accept(bytes);
-            statements.add(new Prepared(CommandParser.parse(sql), sql, parameterTypes, bytes, reserve, makeRoom));
+            statements.add(
+                    new Prepared(CommandParser.parse(sql), sql, tokens, parameterTypes, bytes, reserve, makeRoom));
         });
         return statements.isEmpty()
-                ? List.of(new Prepared(new Command.Empty(), Span.of(""), parameterTypes, 0, reserve, makeRoom))
+                ? List.of(new Prepared(new Command.Empty(), Span.of(""), 0, parameterTypes, 0, reserve, makeRoom))
                 : statements;
     }
 
@@ -139,6 +145,16 @@ public final class Prepared {
     /** What a write holds beyond that, until {@link #forgetBinding}. */
     public long bindingBytes() {
         return bound == null ? 0 : new StatementSize(bound).bytes();
+    }
+
+    /** What it will take to bind, at the least. */
+    long bytesToBind() {
+        return Math.max(BYTES_PER_CHARACTER * text.length(), BYTES_PER_TOKEN_OF_LITERALS * tokens);
+    }
+
+    /** The same for its whole text, if the other statements are like it. */
+    long bytesToBindItsText() {
+        return bytesToBind() * length() / text.length();
     }
 
     /** Between two runs of a write. The next binds it again. */
@@ -237,7 +253,7 @@ public final class Prepared {
 
     private void makeRoomToParse() {
         if (isWrite()) {
-            makeRoom.accept(BYTES_PER_TOKEN_OF_A_WRITE * sql().tokenCount());
+            makeRoom.accept(BYTES_PER_TOKEN_OF_A_WRITE * tokens);
         }
     }
 
@@ -297,7 +313,7 @@ public final class Prepared {
         BoundStatement withValues = bindBy(
                 (sql, schema) ->
                         Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, general.parameters),
-                catalog);
+                boundAgainst);
         return new Execution(access.authorize(withValues, catalog), general.parameters);
     }
 

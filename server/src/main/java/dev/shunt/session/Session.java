@@ -128,6 +128,15 @@ public final class Session implements AutoCloseable {
         data.makeRoomToBind(bytes);
     }
 
+    /** For a wait before a statement has been read. It must not touch the client's socket. */
+    public void awaitInterruptibly(Runnable wait) {
+        cancellation.restart(settings.statementTimeout());
+        cancellation.interruptibly(() -> {
+            wait.run();
+            return null;
+        });
+    }
+
     /** Whether other writers may be waiting for its transaction to end and free their memory. */
     public boolean isOverdrawn() {
         return data.isOverdrawn();

@@ -52,7 +52,12 @@ final class StatementSize {
     }
 
     private void add(Relation relation) {
-        relation.expressions().forEach(this::add);
+        if (relation instanceof Relation.Values values) {
+            // One list of them all would take much of what is being weighed.
+            values.rows().forEach(row -> row.forEach(this::add));
+        } else {
+            relation.expressions().forEach(this::add);
+        }
         relation.inputs().forEach(this::add);
     }
 

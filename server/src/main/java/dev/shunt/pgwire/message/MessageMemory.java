@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
-import java.util.function.BooleanSupplier;
 
 /** The room that a node's connections share for their messages. Large ones wait in a line of their own, and small ones in none. */
 public final class MessageMemory {
@@ -33,6 +32,19 @@ public final class MessageMemory {
         return new Room();
     }
 
+    /** The session whose messages a room is for. */
+    public interface Holder {
+        /** The messages that fill a share may all wait for the transaction that has overdrawn, so its own must not wait for them. */
+        default boolean isOverdrawn() {
+            return false;
+        }
+
+        /** Runs the wait so that a cancel or a timeout interrupts it. */
+        default void awaitInterruptibly(Runnable wait) {
+            wait.run();
+        }
+    }
+
     /** What one connection holds for the message that it is handling. */
     public final class Room {
         private final MemoryAccount ordinary = pool.open(ClientShare.MESSAGES);
@@ -40,13 +52,12 @@ public final class MessageMemory {
         private final MemoryAccount overdraft = pool.open(ClientShare.OVERDRAWN_MESSAGES);
         private final MemoryAccount work = pool.open(ClientShare.MESSAGES);
         private final List<MemoryAccount> accounts = List.of(ordinary, large, overdraft, work);
-        private BooleanSupplier isOverdrawn = () -> false;
+        private Holder holder = new Holder() {};
 
         private Room() {}
 
-        /** The messages that fill a share may all wait for the transaction that has overdrawn, so its own must not wait for them. */
-        public void overdrawWhile(BooleanSupplier condition) {
-            isOverdrawn = condition;
+        public void assignTo(Holder session) {
+            holder = session;
         }
 
         /** Room for work on the message, until the next is read. It never waits, and a later call uses the same room again. */
@@ -64,11 +75,16 @@ public final class MessageMemory {
                         "out of memory for a message of %d bytes: this node has room for about %d. Send it in parts, or give the node more --memory"
                                 .formatted(length, account.limitBytes() / 3));
             }
-            if (!(bytes <= MemoryAccount.SMALL_BYTES && account.tryResize(bytes))
-                    && !(isOverdrawn.getAsBoolean() && (account.tryResize(bytes) || overdraft.tryResize(bytes)))
-                    && !await(length < LARGE_LENGTH ? ordinaryLine : largeLine, account, bytes)) {
-                throw new SqlException(
-                        SqlState.OUT_OF_MEMORY, "this node has no room for so large a message now; try again later");
+            boolean isOverdrawn = holder.isOverdrawn();
+            boolean skipsTheLine = bytes <= MemoryAccount.SMALL_BYTES || isOverdrawn;
+            if (!(skipsTheLine && account.tryResize(bytes)) && !(isOverdrawn && overdraft.tryResize(bytes))) {
+                holder.awaitInterruptibly(() -> {
+                    if (!await(length < LARGE_LENGTH ? ordinaryLine : largeLine, account, bytes)) {
+                        throw new SqlException(
+                                SqlState.OUT_OF_MEMORY,
+                                "this node has no room for so large a message now; try again later");
+                    }
+                });
             }
         }
 

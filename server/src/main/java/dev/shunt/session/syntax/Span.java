@@ -1,7 +1,7 @@
 package dev.shunt.session.syntax;
 
 import dev.shunt.sql.LocatedException;
-import java.util.function.Consumer;
+import java.util.function.ObjIntConsumer;
 
 /** A part of the text that a client sent. It keeps the whole, because errors give positions in the whole. */
 public record Span(String script, int start, int end) {
@@ -23,26 +23,19 @@ public record Span(String script, int start, int end) {
                 error.state(), error.getMessage(), script.codePointCount(0, start) + error.position());
     }
 
-    /** The statements between semicolons, without the empty ones. */
-    public void forEachStatement(Consumer<Span> action) {
+    /** The statements between semicolons, without the empty ones, each with its number of tokens. */
+    public void forEachStatement(ObjIntConsumer<Span> action) {
         var lexer = new Lexer(this);
         while (!lexer.atEnd()) {
             if (lexer.accept(';')) {
                 continue;
             }
             int first = lexer.start();
-            while (!lexer.atEnd() && !lexer.at(';')) {
-                lexer.advance();
+            int tokens = 0;
+            for (; !lexer.atEnd() && !lexer.at(';'); lexer.advance()) {
+                tokens++;
             }
-            action.accept(new Span(script, first, lexer.start()));
+            action.accept(new Span(script, first, lexer.start()), tokens);
         }
-    }
-
-    public int tokenCount() {
-        int count = 0;
-        for (var lexer = new Lexer(this); !lexer.atEnd(); lexer.advance()) {
-            count++;
-        }
-        return count;
     }
 }
