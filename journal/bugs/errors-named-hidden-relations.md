@@ -6,12 +6,14 @@
 
 **Cause.** A statement was bound against the whole catalog first, and authorized afterwards.
 
-**Fix.** When either step fails for a user without the role `read`, both are repeated on the part of the catalog that it may see, and that error is reported. Binding against that part
-from the start would let a revocation turn a bare name to another schema's table.
+**Fix.** When either step fails for a user without the role `read`, both are repeated on the part of the catalog that it may see, and that outcome counts. At first a name was refused if a hidden
+one came before it on the search path, which showed that there is one. Any outcome but skipping it shows that.
 
-**Cost.** For such a user a misspelt table gives `42501`, and a failing statement is bound twice.
+The report's other half: clients behind one proxy shared the limit on an address's failed logins. It now spares those who have logged in from there, and is applied after the exchange, so that it does not tell who has.
 
-**What is left.** A name that a user may read is refused if a hidden one comes before it on the search path, which shows that there is one.
-The same report's other half is untouched: clients behind one proxy share the limit on failed logins.
+**Cost.** For such a user a misspelt table gives `42501`, and a failing statement is bound twice, as is one that skips a name. To revoke a user's last privilege on a table turns its bare name
+to the next schema's, as a drop would. A throttled address still costs a check of the password.
 
-**Test.** `HiddenRelationsTest`.
+**What is left.** Behind a proxy, one client can delay a user's first login at a node, and the logins of a user whose name it tries. Nothing tells such clients apart.
+
+**Tests.** `HiddenRelationsTest`, `LoginThrottleTest`.

@@ -9,6 +9,6 @@
 **Fix.** The users keep the names that were dropped while the live graph granted to them. Creating a user or a role of such a name is refused until those grants have gone.
 PostgreSQL refuses the `DROP` instead, but here that would make a dismissal wait for a migration.
 
-**Cost.** A script that drops a user and creates it again must use `ALTER USER`. The names are kept from feature level 5 on; those dropped earlier are not known, and a backup does not hold them.
+**Cost.** A script that drops a user and creates it again must use `ALTER USER`. The names are kept from feature level 5 on; nothing recorded those dropped earlier, which look like names that were never given. A backup holds the names, and a restore brings them back.
 
-**Tests.** `DroppedNamesTest`, `GrantsIT.aNewUserInheritsNoGrantOfADroppedOne`.
+**Tests.** `DroppedNamesTest`, `BackupIT`, `GrantsIT.aNewUserInheritsNoGrantOfADroppedOne`.

@@ -52,7 +52,7 @@ class BackupIT {
     private static final String GRAPH = TABLES.formatted(", added INT DEFAULT 7") + """
             CREATE MATERIALIZED VIEW bank AS SELECT sum(balance) AS money FROM accounts;
             CREATE MATERIALIZED VIEW shares AS SELECT id, 100 / id AS share FROM unused;
-            GRANT SELECT ON bank TO tellers;
+            GRANT SELECT ON bank TO tellers, leaver;
             """;
     private static final String ODD_ONES = "SELECT * FROM \"Odd ones\" ORDER BY id";
     private static final String BULK = "SELECT count(*), sum(id), min(note), max(note) FROM bulk";
@@ -97,6 +97,7 @@ class BackupIT {
     @Test
     void aRestoredBackupEqualsTheOriginalAtItsPointThoughWritesAndAMigrationWentOn() throws Exception {
         original.apply(GRAPH);
+        execute(original, "CREATE ROLE leaver; DROP ROLE leaver");
         String exported = original.shunt("export").out();
         long before;
         long after;
@@ -125,6 +126,7 @@ class BackupIT {
                 assertThat(query(restored, sql)).isEqualTo(query(original, sql));
             }
             assertThat(restored.shunt("export").out()).isEqualTo(exported);
+            assertThatThrownBy(() -> execute(restored, "CREATE ROLE leaver")).hasMessageContaining("would inherit");
 
             execute(restored, "DELETE FROM bulk WHERE id = 0");
             LocalCluster.Result again = restored.shunt("restore", backup());

@@ -78,6 +78,22 @@ class DroppedAdminIT {
 
         cluster.kill(2);
         cluster.start(2, "--allow-first-password");
+        vouchAsTheFounder();
+    }
+
+    @Test
+    void aVouchDoesNotBringHerBackIfASurvivorsFileKnowsOfIt() throws IOException, SQLException {
+        Files.move(folder.resolve("node-1/log"), folder.resolve("lost"));
+        assertThat(vouchOnceBothAreUp("--allow-vouch")).contains("has been dropped");
+
+        vouchAsTheFounder();
+
+        assertThat(callAsHer("users", "{}")).contains("password authentication failed");
+        execute("CREATE USER %s PASSWORD '%s' ROLE admin".formatted(ADMIN, SECRET));
+        assertThat(callAsHer("users", "{}")).contains("\"name\":\"" + ADMIN);
+    }
+
+    private void vouchAsTheFounder() {
         eventually(() -> assertThat(cluster.run(
                                 cluster.environment(cluster.password()),
                                 SecuredCluster.LAUNCHER,

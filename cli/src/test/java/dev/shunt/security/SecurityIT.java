@@ -116,7 +116,15 @@ class SecurityIT {
     @Test
     void historyNamesWhoLoggedInAndThePasswordMayComeFromAFile() throws IOException {
         Path passwords = Files.writeString(folder.resolve("pgpass"), "*:*:shunt:read_user:" + SECRET + "\n");
-        Result history = shunt("read_user", Map.of("PGPASSFILE", passwords.toString()), "history", "--json");
+        Result history = shunt(
+                "read_user",
+                Map.of(
+                        "PGPASSFILE",
+                        passwords.toString(),
+                        "PGSSLROOTCERT",
+                        cluster.authorityCertificate().toString()),
+                "history",
+                "--json");
         assertThat(Json.read(history.out(), MigrationApi.History.class).migrations())
                 .extracting(MigrationReport::author)
                 .containsExactly("migrate_user");
@@ -131,6 +139,14 @@ class SecurityIT {
         Result refused = shunt("read_user", environment, "status");
         assertThat(refused.exit()).isEqualTo(1);
         assertThat(refused.err()).contains("SSL error");
+    }
+
+    @Test
+    void theCommandLineGivesNoPasswordToANodeThatItCannotCheckEvenOnLoopback() {
+        Result refused = shunt("read_user", Map.of("PGPASSWORD", SECRET), "status");
+
+        assertThat(refused.exit()).isEqualTo(1);
+        assertThat(refused.err()).contains("Set PGSSLROOTCERT");
     }
 
     @Test

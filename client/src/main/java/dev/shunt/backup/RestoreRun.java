@@ -292,6 +292,12 @@ public final class RestoreRun {
                 cluster.changeUser(new UserApi.ChangeUser(author, change));
             }
         }
+        for (String name : contents.droppedNames().orElse(List.of())) {
+            checkNotTakenOver();
+            cluster.changeUser(new UserApi.ChangeUser(
+                    author,
+                    new UserChange(UserChange.Kind.REMEMBER_DROPPED, name, Optional.empty(), Optional.empty())));
+        }
         commentary.accept("Restored the users.");
     }
 }

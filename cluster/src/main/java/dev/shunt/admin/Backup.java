@@ -3,8 +3,10 @@ package dev.shunt.admin;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.security.Role;
 import dev.shunt.security.Users;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** The requests and replies with which a backup is taken and restored. Its rows travel by COPY, or as a {@link FileBackup}. */
 public interface Backup {
@@ -39,6 +41,7 @@ public interface Backup {
      * @param tables each table's number in this cluster, by which the sources' positions know it
      * @param hasFailingViews whether some row makes a view fail. Only the restore of earlier builds looks at it
      * @param sources each source's declaration and position at the point, in a form that only sources read
+     * @param droppedNames as in {@link Users}
      */
     record Contents(
             long point,
@@ -47,7 +50,19 @@ public interface Backup {
             Map<String, Integer> tables,
             boolean hasFailingViews,
             Map<String, String> sources,
-            List<Users.Account> users) {}
+            List<Users.Account> users,
+            @Since(Users.DROPPED_NAMES_LEVEL) Optional<List<String>> droppedNames) {
+        public Contents(
+                long point,
+                long version,
+                List<SourceFile> graph,
+                Map<String, Integer> tables,
+                boolean hasFailingViews,
+                Map<String, String> sources,
+                List<Users.Account> users) {
+            this(point, version, graph, tables, hasFailingViews, sources, users, Optional.empty());
+        }
+    }
 
     /** Copies the slot of each PostgreSQL source under a name made from the backup's, or else drops those copies. */
     record KeepSlots(String backup, boolean keep) {}

@@ -4,6 +4,7 @@ import dev.shunt.coordinator.command.Administration;
 import dev.shunt.coordinator.command.Imports;
 import dev.shunt.coordinator.command.Membership;
 import dev.shunt.coordinator.command.Monitor;
+import dev.shunt.coordinator.command.SurvivingUsers;
 import dev.shunt.coordinator.command.Upgrades;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
@@ -63,6 +64,7 @@ final class Coordinator {
     private final VoterKeeper voters;
     private final LeadKeeper lead;
     private final Membership membership;
+    private final SurvivingUsers survivingUsers;
     private final Pace pace;
     private final SemanticsKeeper semantics;
     private final Generations generations;
@@ -120,6 +122,7 @@ final class Coordinator {
         retention = new RetentionTimer(term);
         monitor = new Monitor(term, roster, generations, pace);
         voters = new VoterKeeper(term, roster);
+        survivingUsers = new SurvivingUsers(term);
         membership = new Membership(term, roster, replicas, generations);
         upgrades = new Upgrades(term, roster, semantics);
         imports = new Imports(term);
@@ -241,12 +244,15 @@ final class Coordinator {
     /** A coordinator that wakes from a pause does not know yet that its successor has changed them. */
     CompletableFuture<Users> users() {
         imports.require(Import.Stage.RUNNING);
-        return term.log().confirmLead(term.number()).handle((_, failure) -> {
-            if (failure != null) {
-                throw LeaderTerm.notCoordinator();
-            }
-            return term.state().users();
-        });
+        return survivingUsers
+                .adopted()
+                .thenCompose(_ -> term.log().confirmLead(term.number()))
+                .handle((_, failure) -> {
+                    if (failure != null) {
+                        throw LeaderTerm.notCoordinator();
+                    }
+                    return term.state().users();
+                });
     }
 
     CompletableFuture<ToCoordinator.Answer> administer(ToCoordinator.Command command, BooleanSupplier isLeased) {

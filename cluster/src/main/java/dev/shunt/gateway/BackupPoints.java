@@ -6,6 +6,7 @@ import dev.shunt.algebra.ClockTables;
 import dev.shunt.codec.Codec;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.Frontier;
+import dev.shunt.security.Users;
 import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -76,6 +77,7 @@ final class BackupPoints {
                 .tables()
                 .forEach((name, table) -> tables.put(name, table.store().id().number()));
         tables.remove(ClockTables.TICKS);
+        Users users = coordinator.ask(ToCoordinator.USERS, null);
         return new Backup.Contents(
                 snapshot.point().position(),
                 snapshot.layout().version(),
@@ -83,7 +85,8 @@ final class BackupPoints {
                 tables,
                 !snapshot.failures().isEmpty(),
                 sources,
-                coordinator.ask(ToCoordinator.USERS, null).accounts());
+                users.accounts(),
+                users.droppedNames());
     }
 
     private static List<Backup.Part> parts(Frontier frontier, int partsPerNode) {

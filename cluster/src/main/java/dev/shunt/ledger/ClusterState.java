@@ -49,8 +49,8 @@ public record ClusterState(
                 new ClusterState(Optional.of(next), users, placement, generation, checkpoint, published, journal));
     }
 
-    Optional<ClusterState> change(Users next) {
-        if (next.version() != users.version() + 1) {
+    Optional<ClusterState> replaceUsers(long version, Users next) {
+        if (users.version() != version) {
             return Optional.empty();
         }
         return Optional.of(new ClusterState(shape, next, placement, generation, checkpoint, published, journal));

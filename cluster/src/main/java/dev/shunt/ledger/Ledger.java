@@ -524,7 +524,8 @@ public final class Ledger implements LogApplier {
             case Step.BeginImport step -> begin(step);
             case Step.EndImport step -> end(step);
             case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape).filter(_ -> filesAreDurableIn(shape)));
-            case Step.ChangeUsers(Users users) -> moveTo(state.change(users));
+            case Step.ChangeUsers(Users users) -> moveTo(state.replaceUsers(users.version() - 1, users));
+            case Step.AdoptUsers(long replaced, Users users) -> moveTo(state.replaceUsers(replaced, users));
             case Step.ChangeSinks step -> {
                 boolean isCurrent = step.before().equals(sinks);
                 sinks = isCurrent ? new TreeMap<>(step.after()) : sinks;

@@ -74,6 +74,12 @@ public sealed interface Step {
 
     record ChangeUsers(Users users) implements Step {}
 
+    /** Replaces the users after a vouch. Void unless they are still at that version. */
+    @Since(AdoptUsers.LEVEL)
+    record AdoptUsers(long replacedVersion, Users users) implements Step {
+        public static final int LEVEL = 5;
+    }
+
     record ChangeSinks(Map<String, DeclaredSink> before, Map<String, DeclaredSink> after) implements Step {}
 
     record Place(Placement placement) implements Step {}

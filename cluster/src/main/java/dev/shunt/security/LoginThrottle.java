@@ -8,13 +8,15 @@ import java.time.InstantSource;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Objects;
+import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.SequencedMap;
+import java.util.stream.Stream;
 
 /**
  * Slows down the guessing of passwords. Failures count against an address and a user together, so that nobody can lock
- * out a user who comes from elsewhere, and more leniently against the address alone, for those who try many names.
+ * out a user who comes from elsewhere, and more leniently against the address alone, for those who try many names. The latter spares a user who
+ * has logged in from that address before, as all clients behind a proxy share one.
  */
 final class LoginThrottle {
     private static final Allowance FOR_ONE_USER = new Allowance(10, Duration.ofSeconds(5));
@@ -36,42 +38,72 @@ final class LoginThrottle {
     /** When all of a key's failures will have been forgiven. The key that failed longest ago comes first. */
     private final SequencedMap<Key, Instant> forgivenAt = new LinkedHashMap<>();
 
+    /** The same for those that have logged in, which no flood of other names can push out. */
+    private final SequencedMap<Key, Instant> regulars = new LinkedHashMap<>();
+
+    /** The same for names that a waiting address has tried. They come at any rate, and must push out nothing else. */
+    private final SequencedMap<Key, Instant> triedWhileRefused = new LinkedHashMap<>();
+
     LoginThrottle(InstantSource clock) {
         this.clock = clock;
     }
 
-    /** Throws if this client has to wait. */
+    /** Throws if this user has to wait at this address. The address's own limit is left for later, or this would tell who has logged in from there. */
     synchronized void admit(String address, String user) {
-        Instant now = clock.instant();
-        for (Key key : keys(address, user)) {
-            Allowance allowance = key.allowance();
-            Instant open = forgivenAt.getOrDefault(key, now).minus(allowance.interval.multipliedBy(allowance.free - 1));
-            if (open.isAfter(now)) {
-                throw new SqlException(
-                        SqlState.INVALID_AUTHORIZATION,
-                        "too many failed logins; try again in %d s"
-                                .formatted(Duration.between(now, open).toSeconds() + 1));
-            }
-        }
+        refusalOf(new Key(address, OptionalInt.of(user.hashCode()))).ifPresent(refusal -> {
+            throw refusal;
+        });
     }
 
-    /** Throws as {@link #admit} does, whatever the outcome, so that guesses made side by side gain nothing. */
+    /** Throws if the client has to wait, whatever the outcome, so that guesses made side by side gain nothing. */
     synchronized void record(String address, String user, boolean proved) {
+        var ofUser = new Key(address, OptionalInt.of(user.hashCode()));
+        var ofAddress = new Key(address, OptionalInt.empty());
         admit(address, user);
-        if (proved) {
+        Optional<SqlException> refusal = refusalOf(ofAddress);
+        if (proved && (refusal.isEmpty() || regulars.containsKey(ofUser))) {
+            remember(regulars, ofUser, whenForgiven(ofUser));
             return;
         }
-        Instant now = clock.instant();
-        for (Key key : keys(address, user)) {
-            Instant earlier = Objects.requireNonNullElse(forgivenAt.remove(key), now);
-            forgivenAt.put(key, Collections.max(List.of(earlier, now)).plus(key.allowance().interval));
-            if (forgivenAt.size() > MOST_REMEMBERED) {
-                forgivenAt.pollFirstEntry();
-            }
+        // Also for a right password that is refused, which could otherwise be told from a wrong one.
+        countFailure(ofUser, refusal.isPresent() ? triedWhileRefused : forgivenAt);
+        if (refusal.isPresent()) {
+            throw refusal.get();
         }
+        countFailure(ofAddress, forgivenAt);
     }
 
-    private static List<Key> keys(String address, String user) {
-        return List.of(new Key(address, OptionalInt.of(user.hashCode())), new Key(address, OptionalInt.empty()));
+    private Optional<SqlException> refusalOf(Key key) {
+        Instant now = clock.instant();
+        Allowance allowance = key.allowance();
+        Instant open = whenForgiven(key).minus(allowance.interval.multipliedBy(allowance.free - 1));
+        return !open.isAfter(now)
+                ? Optional.empty()
+                : Optional.of(new SqlException(
+                        SqlState.INVALID_AUTHORIZATION,
+                        "too many failed logins; try again in %d s"
+                                .formatted(Duration.between(now, open).toSeconds() + 1)));
+    }
+
+    private void countFailure(Key key, SequencedMap<Key, Instant> tableIfNew) {
+        Instant from = Collections.max(List.of(whenForgiven(key), clock.instant()));
+        remember(tableOf(key).orElse(tableIfNew), key, from.plus(key.allowance().interval));
+    }
+
+    private Instant whenForgiven(Key key) {
+        return tableOf(key).orElse(triedWhileRefused).getOrDefault(key, Instant.EPOCH);
+    }
+
+    private Optional<SequencedMap<Key, Instant>> tableOf(Key key) {
+        return Stream.of(regulars, forgivenAt)
+                .filter(table -> table.containsKey(key))
+                .findFirst();
+    }
+
+    private static void remember(SequencedMap<Key, Instant> table, Key key, Instant forgiven) {
+        table.putLast(key, forgiven);
+        if (table.size() > MOST_REMEMBERED) {
+            table.pollFirstEntry();
+        }
     }
 }

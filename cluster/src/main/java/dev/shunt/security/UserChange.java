@@ -1,6 +1,7 @@
 package dev.shunt.security;
 
 import dev.shunt.security.scram.ScramVerifier;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -27,7 +28,10 @@ public record UserChange(
         /** Adds the user to the groups, and gives it at least the role. */
         GRANT,
         /** Takes the groups away, and the role if that is the user's. */
-        REVOKE
+        REVOKE,
+        /** For a restore: counts the name as a dropped one, unless a user or group has it. */
+        @Since(Users.DROPPED_NAMES_LEVEL)
+        REMEMBER_DROPPED
     }
 
     public static UserChange ofPassword(String name, ScramVerifier verifier) {

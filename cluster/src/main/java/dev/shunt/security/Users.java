@@ -123,6 +123,7 @@ public record Users(
                 yield Optional.empty();
             }
             case DROP_IF_EXISTS -> Optional.empty();
+            case REMEMBER_DROPPED -> before;
         };
         if (change.name().equals(FOUNDER) && !after.map(Account::role).equals(Optional.of(Role.ADMIN))) {
             throw new SqlException(SqlState.INSUFFICIENT_PRIVILEGE, "user " + FOUNDER + " always stays an admin");
@@ -137,9 +138,12 @@ public record Users(
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a cluster may have " + MAX_USERS + " users and roles");
         }
         next.sort(Comparator.comparing(Account::name));
+        boolean isDropped =
+                after.isEmpty() && (before.isPresent() || change.kind() == UserChange.Kind.REMEMBER_DROPPED);
         List<String> dropped = Stream.concat(
                         droppedNames.stream().flatMap(List::stream),
-                        before.filter(_ -> after.isEmpty()).map(Account::name).stream())
+                        Stream.of(change.name()).filter(_ -> isDropped))
+                .distinct()
                 .filter(name -> inRestore || hasGrants.test(name))
                 .collect(Collectors.toCollection(ArrayList::new));
         if (after.isPresent() && dropped.remove(change.name()) && hasGrants.test(change.name())) {

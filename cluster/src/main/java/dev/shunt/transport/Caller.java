@@ -31,11 +31,19 @@ final class Caller implements Connection.Listener {
     private final FoundingSource founding;
     private final NodeId self;
     private final Services services;
+    private final Revocations revocations;
     private final Consumer<NodeId> onArrival;
     private Optional<NodeId> peer = Optional.empty();
     private Optional<Founding> theirs = Optional.empty();
 
-    Caller(UUID cluster, FoundingSource founding, NodeId self, Services services, Consumer<NodeId> onArrival) {
+    Caller(
+            UUID cluster,
+            FoundingSource founding,
+            NodeId self,
+            Services services,
+            Revocations revocations,
+            Consumer<NodeId> onArrival) {
+        this.revocations = revocations;
         this.cluster = cluster;
         this.founding = founding;
         this.self = self;
@@ -83,7 +91,9 @@ final class Caller implements Connection.Listener {
     }
 
     @Override
-    public void closed(Connection connection) {}
+    public void closed(Connection connection) {
+        revocations.forget(connection);
+    }
 
     private void greet(Connection connection, Message message) {
         Optional<String> unreadable =
@@ -93,12 +103,16 @@ final class Caller implements Connection.Listener {
             return;
         }
         Hello hello = Hello.read(message.body());
+        Optional<String> revoked = revocations.ofCaller(hello.from(), connection.certificate());
         if (!hello.cluster().equals(cluster)) {
             refuse(connection, "it belongs to another cluster");
         } else if (!hello.to().equals(self)) {
             refuse(connection, "it is " + self);
+        } else if (revoked.isPresent()) {
+            refuse(connection, revoked.get());
         } else {
             peer = Optional.of(hello.from());
+            revocations.watch(connection);
             connection.write(Message.greeting(founding.own()));
         }
     }

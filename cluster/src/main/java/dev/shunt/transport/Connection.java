@@ -12,6 +12,7 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import javax.net.ssl.SSLException;
@@ -102,6 +103,10 @@ final class Connection extends LengthFieldBasedFrameDecoder {
 
     long nanosSinceWrite() {
         return System.nanoTime() - lastWriteNanos;
+    }
+
+    Optional<String> certificate() {
+        return Encryption.certificateOn(channel);
     }
 
     SocketAddress remoteAddress() {

@@ -12,6 +12,8 @@ import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProtocols;
 import io.netty.handler.ssl.SslProvider;
 import java.io.UncheckedIOException;
+import java.security.cert.X509Certificate;
+import java.util.Optional;
 import java.util.function.Consumer;
 import javax.net.ssl.SSLException;
 
@@ -34,6 +36,19 @@ record Encryption(Consumer<Channel> dialled, Consumer<Channel> accepted) {
                         .clientAuth(ClientAuth.REQUIRE),
                 credentials);
         return new Encryption(channel -> secure(channel, client), channel -> secure(channel, server));
+    }
+
+    /** The fingerprint of the other end's, once something has been received from it. Empty in the clear. */
+    static Optional<String> certificateOn(Channel channel) {
+        SslHandler tls = channel.pipeline().get(SslHandler.class);
+        try {
+            return tls == null
+                    ? Optional.empty()
+                    : Optional.of(Credentials.fingerprintOf(
+                            (X509Certificate) tls.engine().getSession().getPeerCertificates()[0]));
+        } catch (SSLException e) {
+            throw new UncheckedIOException(e);
+        }
     }
 
     private static SslContext context(SslContextBuilder builder, Credentials credentials) {

@@ -42,6 +42,7 @@ final class Link implements Connection.Listener {
     private final Hello hello;
     private final FoundingSource founding;
     private final Encryption encryption;
+    private final Revocations revocations;
     private final EventLoop loop;
     private final Map<Long, CompletableFuture<Message>> awaitingReply = new HashMap<>();
     private final List<Waiting> awaitingConnection = new ArrayList<>();
@@ -51,6 +52,7 @@ final class Link implements Connection.Listener {
 
     private volatile boolean silent;
     private volatile boolean refused;
+    private volatile Optional<String> certificate = Optional.empty();
     private volatile Optional<Future<?>> ticking = Optional.empty();
     private State state = State.IDLE;
     private Channel channel;
@@ -70,7 +72,14 @@ final class Link implements Connection.Listener {
 
     private record Waiting(Message message, CompletableFuture<Void> written) {}
 
-    Link(Peer peer, Hello hello, FoundingSource founding, Encryption encryption, EventLoop loop) {
+    Link(
+            Peer peer,
+            Hello hello,
+            FoundingSource founding,
+            Encryption encryption,
+            Revocations revocations,
+            EventLoop loop) {
+        this.revocations = revocations;
         this.encryption = encryption;
         this.peer = peer;
         this.hello = hello;
@@ -84,6 +93,11 @@ final class Link implements Connection.Listener {
 
     boolean isSilent() {
         return silent;
+    }
+
+    /** The peer's, while the connection is open. */
+    Optional<String> certificate() {
+        return certificate;
     }
 
     boolean isRefused() {
@@ -230,8 +244,14 @@ final class Link implements Connection.Listener {
     @Override
     public void received(Connection from, Message message) {
         switch (message.kind()) {
-            case HELLO -> greeted(message.founding());
-            case REFUSAL -> refused(new String(message.body(), UTF_8));
+            case HELLO ->
+                revocations
+                        .ofDialled(peer.id(), from.certificate())
+                        .ifPresentOrElse(this::refused, () -> greeted(message.founding()));
+            case REFUSAL ->
+                refused(revocations
+                        .ofDialled(peer.id(), from.certificate())
+                        .orElseGet(() -> new String(message.body(), UTF_8)));
             case REPLY, FAILURE -> {
                 CompletableFuture<Message> reply = awaitingReply.remove(message.call());
                 if (reply != null) {
@@ -279,6 +299,7 @@ final class Link implements Connection.Listener {
     }
 
     private void open() {
+        certificate = connection.certificate();
         state = State.OPEN;
         silent = false;
         refused = false;
@@ -296,6 +317,9 @@ final class Link implements Connection.Listener {
         }
         hangUp();
         failAll(new TransportException(text));
+        if (reason.equals(Revocations.DRAINED)) {
+            revocations.ownDrain().complete(null);
+        }
     }
 
     private void hangUp(Connection which) {
@@ -305,6 +329,7 @@ final class Link implements Connection.Listener {
     }
 
     private void hangUp() {
+        certificate = Optional.empty();
         if (state != State.OPEN && state != State.DIALING) {
             return;
         }

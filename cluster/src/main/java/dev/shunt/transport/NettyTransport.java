@@ -1,6 +1,7 @@
 package dev.shunt.transport;
 
 import dev.shunt.security.tls.Credentials;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import io.netty.bootstrap.ServerBootstrap;
@@ -41,12 +42,17 @@ public final class NettyTransport implements Transport, AutoCloseable {
     /** A caller that has neither pinged nor read for this long has given up, and its replies can be freed. */
     private static final int ABANDONED_SECONDS = 15;
 
+    /** A node that has just been drained learns so over its open connections, and lets its last statements end. */
+    private static final int FAREWELL_SECONDS = 10;
+
     private final NodeId self;
     private final int port;
     private final String bindAddress;
     private final UUID clusterId;
     private final FoundingSource founding;
     private final Encryption encryption;
+    private final Optional<String> ownCertificate;
+    private final Revocations revocations = new Revocations();
     private final Services services;
     private final EventLoopGroup threads;
     private final EventLoop ownCalls;
@@ -76,6 +82,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
             FoundingSource founding,
             Optional<Credentials> credentials) {
         this.encryption = credentials.map(Encryption::mutualTls).orElse(Encryption.NONE);
+        this.ownCertificate =
+                credentials.map(own -> Credentials.fingerprintOf(own.chain().getFirst()));
         this.self = self;
         this.bindAddress = bindAddress;
         this.clusterId = clusterId;
@@ -107,7 +115,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
                 .childHandler(new ChannelInitializer<SocketChannel>() {
                     @Override
                     protected void initChannel(SocketChannel channel) {
-                        var caller = new Caller(clusterId, founding, self, services, peer -> {
+                        var caller = new Caller(clusterId, founding, self, services, revocations, peer -> {
                             strangers.forget(channel);
                             peerCalled(peer, channel);
                         });
@@ -136,7 +144,8 @@ public final class NettyTransport implements Transport, AutoCloseable {
         if (peer.id().equals(self) || links.containsKey(peer.id())) {
             return;
         }
-        var link = new Link(peer, new Hello(clusterId, self, peer.id()), founding, encryption, threads.next());
+        var link = new Link(
+                peer, new Hello(clusterId, self, peer.id()), founding, encryption, revocations, threads.next());
         links.put(peer.id(), link);
         if (started) {
             link.start();
@@ -149,6 +158,24 @@ public final class NettyTransport implements Transport, AutoCloseable {
         if (link != null) {
             link.close();
         }
+    }
+
+    /** Refuses the certificates of this shape's drained nodes from now on, and soon closes the connections that they have. */
+    public void revokeCertificatesBy(ClusterShape shape) {
+        revocations.follow(shape);
+        var _ = ownCalls.schedule(revocations::closeRevokedCallers, FAREWELL_SECONDS, TimeUnit.SECONDS);
+    }
+
+    /** Completes if a peer refuses this node because it has been drained. */
+    public CompletableFuture<Void> refusedAsDrained() {
+        return revocations.ownDrain().copy();
+    }
+
+    @Override
+    public Optional<String> certificateOf(NodeId node) {
+        return node.equals(self)
+                ? ownCertificate
+                : Optional.ofNullable(links.get(node)).flatMap(Link::certificate);
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.shunt.transport;
 
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -40,6 +41,11 @@ public interface Transport {
     /** Whether the peer's machine turned the last connection down, which means that the node is not running there. */
     default boolean isRefusedBy(NodeId peer) {
         return false;
+    }
+
+    /** The fingerprint of the one that the node, which may be this one, shows on an open connection. Empty without credentials. */
+    default Optional<String> certificateOf(NodeId node) {
+        return Optional.empty();
     }
 
     /** What this node's sockets to the peer have carried so far. */

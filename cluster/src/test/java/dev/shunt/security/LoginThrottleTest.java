@@ -27,6 +27,22 @@ class LoginThrottleTest {
     void tryingManyNamesIsSlowedDownToo() {
         IntStream.range(0, 100).forEach(n -> throttle.record("a", "user" + n, false));
 
-        assertThatThrownBy(() -> throttle.admit("a", "ana")).hasMessageContaining("too many failed logins");
+        assertThatThrownBy(() -> throttle.record("a", "ana", true)).hasMessageContaining("too many failed logins");
+        assertThatThrownBy(() -> throttle.record("a", "ana", false)).hasMessageContaining("too many failed logins");
+    }
+
+    @Test
+    void aNeighbourBehindAProxyKeepsOutNobodyWhoHasLoggedInAndGuessesNoFaster() {
+        throttle.record("proxy", "ana", true);
+        throttle.record("proxy", "ben", true);
+        IntStream.range(0, 100).forEach(n -> throttle.record("proxy", "user" + n, false));
+
+        throttle.admit("proxy", "ana");
+        throttle.record("proxy", "ana", true);
+        for (int guess = 0; guess < 10_020; guess++) {
+            String name = guess < 10 ? "ben" : "other" + guess;
+            assertThatThrownBy(() -> throttle.record("proxy", name, false)).hasMessageContaining("try again in 2 s");
+        }
+        assertThatThrownBy(() -> throttle.record("proxy", "ben", true)).hasMessageContaining("too many failed logins");
     }
 }

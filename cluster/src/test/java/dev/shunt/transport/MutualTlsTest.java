@@ -7,6 +7,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.security.tls.CredentialsFolder;
 import dev.shunt.testing.Ports;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import io.netty.buffer.ByteBuf;
@@ -14,6 +16,7 @@ import io.netty.buffer.ByteBufUtil;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -107,14 +110,57 @@ class MutualTlsTest {
         assertThatThrownBy(() -> Credentials.read(ours)).hasMessageContaining("cannot be used");
     }
 
-    private boolean isGreeted(SocketFactory sockets) throws IOException {
+    @Test
+    void aDrainedNodeLosesItsOpenConnectionAndIsToldWhy() throws IOException {
+        NettyTransport staying = start(B, credentials("ours", "b"));
+        NettyTransport leaving = start(A, credentials("ours", "a"));
+        assertThat(leaving.call(B, ECHO, new byte[1]).join()).hasSize(1);
+        assertThat(staying.call(A, ECHO, new byte[1]).join()).hasSize(1);
+
+        staying.revokeCertificatesBy(new ClusterShape(peers, 1)
+                .withCertificates(staying::certificateOf)
+                .with(A, MembershipState.REMOVED));
+
+        leaving.refusedAsDrained().join();
+        assertThatThrownBy(leaving.call(B, ECHO, new byte[1])::join).hasCauseInstanceOf(TransportException.class);
+    }
+
+    @Test
+    void aDrainedNodesCertificatePassesForNoOtherUnlessThatSharesIt() throws IOException, GeneralSecurityException {
+        Credentials node = credentials("ours", "b");
+        Credentials drained = credentials("ours", "c");
+        var gone = new Peer(new NodeId(2), "c", "127.0.0.1", port);
+        ClusterShape shape = new ClusterShape(peers, 1).withJoiner(gone).with(gone.id(), MembershipState.REMOVED);
+        Optional<String> fingerprint =
+                Optional.of(Credentials.fingerprintOf(drained.chain().getFirst()));
+        NettyTransport transport = start(B, node);
+
+        transport.revokeCertificatesBy(shape.withCertificates(each -> fingerprint.filter(_ -> each.equals(gone.id()))));
+        assertThat(answerTo(tls(node, Optional.of(drained)))).contains("was revoked when");
+        transport.revokeCertificatesBy(shape.withCertificates(each -> fingerprint.filter(_ -> !each.equals(B))));
+        assertThat(start(A, drained).call(B, ECHO, new byte[1]).join()).hasSize(1);
+    }
+
+    /** All that the node sends before it hangs up. */
+    private String answerTo(SocketFactory sockets) throws IOException {
+        try (Socket socket = sockets.createSocket("127.0.0.1", peers.get(1).transportPort())) {
+            socket.getOutputStream().write(hello());
+            return new String(socket.getInputStream().readAllBytes(), StandardCharsets.ISO_8859_1);
+        }
+    }
+
+    private static byte[] hello() {
         var outbox = new SendQueue();
         outbox.add(Message.control(Message.Kind.HELLO, new Hello(CLUSTER, A, B).toBytes()), new CompletableFuture<>());
         ByteBuf hello = Unpooled.buffer(outbox.nextBatchBytes());
         outbox.moveTo(hello);
+        return ByteBufUtil.getBytes(hello);
+    }
+
+    private boolean isGreeted(SocketFactory sockets) throws IOException {
         try (Socket socket = sockets.createSocket("127.0.0.1", peers.get(1).transportPort())) {
             try {
-                socket.getOutputStream().write(ByteBufUtil.getBytes(hello));
+                socket.getOutputStream().write(hello());
                 return socket.getInputStream().readNBytes(SendQueue.HEADER_BYTES).length == SendQueue.HEADER_BYTES;
             } catch (IOException _) {
                 return false;

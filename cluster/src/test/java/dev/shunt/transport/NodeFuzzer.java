@@ -98,7 +98,8 @@ public final class NodeFuzzer {
     private static void receive(byte[] bytes) {
         var services = new Services(SELF);
         services.add(ECHO, (_, request) -> CompletableFuture.completedFuture(request));
-        var channel = new EmbeddedChannel(new Connection(new Caller(CLUSTER, () -> FOUNDING, SELF, services, _ -> {})));
+        var channel = new EmbeddedChannel(
+                new Connection(new Caller(CLUSTER, () -> FOUNDING, SELF, services, new Revocations(), _ -> {})));
         try {
             channel.writeInbound(Unpooled.wrappedBuffer(bytes));
         } finally {

@@ -3,13 +3,16 @@ package dev.shunt.topology;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
+import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
@@ -25,9 +28,18 @@ public record ClusterShape(
         String name, int shardCount, int founders, long version, int featureLevel, List<Place> places) {
     public static final String DEFAULT_NAME = "shunt";
     public static final int REPLICAS = 3;
+    public static final int CERTIFICATES_LEVEL = 5;
     private static final int MOST_VOTERS = 5;
 
-    public record Place(Peer peer, MembershipState membershipState) {}
+    /** @param certificate the fingerprint of the last that the node was seen with */
+    public record Place(
+            Peer peer,
+            MembershipState membershipState,
+            @Since(CERTIFICATES_LEVEL) Optional<String> certificate) {
+        public Place(Peer peer, MembershipState membershipState) {
+            this(peer, membershipState, Optional.empty());
+        }
+    }
 
     public ClusterShape(List<Peer> founders, int shardCount) {
         this(DEFAULT_NAME, founders, shardCount);
@@ -115,7 +127,19 @@ public record ClusterShape(
 
     public ClusterShape with(NodeId node, MembershipState membershipState) {
         var next = new ArrayList<>(places);
-        next.set(node.number(), new Place(places.get(node.number()).peer(), membershipState));
+        Place place = places.get(node.number());
+        next.set(node.number(), new Place(place.peer(), membershipState, place.certificate()));
+        return new ClusterShape(name, shardCount, founders, version + 1, featureLevel, next);
+    }
+
+    /** A node that shows none keeps its last. */
+    public ClusterShape withCertificates(Function<NodeId, Optional<String>> shown) {
+        List<Place> next = places.stream()
+                .map(place -> new Place(
+                        place.peer(),
+                        place.membershipState(),
+                        shown.apply(place.peer().id()).or(place::certificate)))
+                .toList();
         return new ClusterShape(name, shardCount, founders, version + 1, featureLevel, next);
     }
 

@@ -217,7 +217,7 @@ public final class Node {
                 settings.peer().sqlPort());
         serveConsole(settings, new Console(settings.self(), gateway, logins, settings.credentials()));
         Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(settings.self(), worker), "stop"));
-        return removed;
+        return removed.acceptEither(transport.refusedAsDrained(), _ -> {});
     }
 
     private static void handOver(NodeId self, Worker worker) {
@@ -281,6 +281,7 @@ public final class Node {
 
     /** An address on the command line wins over the log's, so that a node can be moved by restarting the others. */
     private static void connect(ClusterShape shape, NettyTransport transport, RatisLog log) {
+        transport.revokeCertificatesBy(shape);
         log.setMembers(shape.possibleVoters());
         for (ClusterShape.Place place : shape.places()) {
             if (place.membershipState() == MembershipState.REMOVED) {

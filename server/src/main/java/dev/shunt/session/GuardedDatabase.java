@@ -8,7 +8,6 @@ import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Procedures;
 import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.Requests;
-import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
 import dev.shunt.database.Changelog;
 import dev.shunt.database.CommitPoint;
@@ -44,8 +43,7 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     private static final Duration COMMAND_PATIENCE = Duration.ofSeconds(1);
 
     /** These must answer when there is no coordinator to confirm a login. */
-    private static final Set<String> FOR_OUTAGES = Set.of(
-            StatusApi.STATUS.name(), StatusApi.VITALS.name(), RecoveryApi.DIAGNOSE.name(), RecoveryApi.VOUCH.name());
+    private static final Set<String> FOR_OUTAGES = Set.of(RecoveryApi.DIAGNOSE.name(), RecoveryApi.VOUCH.name());
 
     @Override
     public Catalog recentCatalog() {

@@ -10,6 +10,7 @@ import dev.shunt.security.scram.ScramVerifier;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Optional;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -17,6 +18,24 @@ class HiddenRelationsTest {
     private static final String OWN = "CREATE TABLE own (id INT PRIMARY KEY); GRANT ALL ON own TO ana;";
     private static final Users USERS = Users.AT_FIRST.after(
             new UserChange(UserChange.Kind.CREATE, "ana", Optional.empty(), Optional.of(ScramVerifier.of("x"))));
+
+    @Test
+    void theSearchPathSkipsATableThatTheUserMayNotSee() throws SQLException {
+        try (var rig = new ServerRig(_ -> USERS, Optional.empty(), 50);
+                Connection ana = rig.connect("user=ana&password=x")) {
+            rig.database().define(OWN + "CREATE TABLE secret.own (id INT PRIMARY KEY, salary INT);");
+            assertThat(outcome(ana, "SET search_path = secret, public")).isEqualTo("ok");
+
+            assertThat(outcome(ana, "INSERT INTO own VALUES (7)")).isEqualTo("ok");
+            assertThat(ServerRig.rows(ana, "TABLE own")).isEqualTo("7");
+            try (var limited = ana.prepareStatement("SELECT * FROM own LIMIT ?")) {
+                limited.setInt(1, 1);
+                assertThat(limited.executeQuery().getMetaData().getColumnCount())
+                        .isOne();
+            }
+            assertThat(outcome(ana, "TABLE secret.own")).isEqualTo("42501");
+        }
+    }
 
     @ParameterizedTest
     @ValueSource(

@@ -17,7 +17,6 @@ import java.util.Optional;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class RevokedLoginsTest {
     private static final String AS_ANA = "user=ana&password=old";
@@ -39,9 +38,6 @@ class RevokedLoginsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A node that is cut off gives its status to the users that it last knew",
-            withExceptions = AssertionError.class)
     void aNodeThatCannotConfirmAUserGivesItNoStatus() throws SQLException {
         var cutOff = new UserSource() {
             @Override

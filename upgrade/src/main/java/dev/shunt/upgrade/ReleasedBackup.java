@@ -29,7 +29,8 @@ public final class ReleasedBackup {
                 current.tables(),
                 current.hasFailingViews(),
                 current.sources(),
-                current.users());
+                current.users(),
+                current.droppedNames());
     }
 
     private static Backup.Contents converted(Backup.Contents saved, Consumer<String> commentary) {

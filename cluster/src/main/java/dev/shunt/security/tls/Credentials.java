@@ -13,6 +13,7 @@ import java.security.cert.CertificateFactory;
 import java.security.cert.PKIXParameters;
 import java.security.cert.TrustAnchor;
 import java.security.cert.X509Certificate;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.stream.Collectors;
 import javax.net.ssl.KeyManagerFactory;
@@ -81,6 +82,17 @@ public final class Credentials {
     /** RFC 5929's tls-server-end-point, to which SCRAM binds. */
     public byte[] certificateHash() {
         return certificateHash.clone();
+    }
+
+    /** Tells a certificate from every other. */
+    public static String fingerprintOf(X509Certificate certificate) {
+        try {
+            // Of the signed part alone, as anyone can turn an ECDSA signature into another that is valid too.
+            return HexFormat.of()
+                    .formatHex(MessageDigest.getInstance("SHA-256").digest(certificate.getTBSCertificate()));
+        } catch (GeneralSecurityException e) {
+            throw new IllegalArgumentException("the certificate cannot be encoded", e);
+        }
     }
 
     private static void requireSignedAndCurrent(List<X509Certificate> chain, List<X509Certificate> authorities)

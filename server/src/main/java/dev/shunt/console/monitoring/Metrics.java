@@ -9,12 +9,16 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.console.http.Response;
 import dev.shunt.console.http.Status;
-import dev.shunt.database.Database;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.security.Role;
+import dev.shunt.session.GuardedDatabase;
 import dev.shunt.topology.MembershipState;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import io.prometheus.metrics.model.snapshots.Labels;
 import java.lang.management.GarbageCollectorMXBean;
 import java.lang.management.ManagementFactory;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -25,17 +29,35 @@ import java.util.stream.Stream;
 
 /** Every node gives the whole cluster's figures, and its own process's. docs/operations.md lists them. */
 public final class Metrics {
+    private static final Duration LOGIN_PATIENCE = Duration.ofSeconds(1);
+
     private final Sheet sheet = new Sheet();
 
     private Metrics() {}
 
-    public static Response scrape(Database cluster) {
-        return Response.of(Status.OK, "text/plain; version=0.0.4", of(Reading.of(cluster), cluster.recentCatalog()));
+    public static Response scrape(GuardedDatabase cluster) {
+        return Response.of(Status.OK, "text/plain; version=0.0.4", textFor(cluster));
+    }
+
+    /** A user whom no coordinator confirms may have been dropped, and so learns only what /ready tells anyone. */
+    private static String textFor(GuardedDatabase cluster) {
+        try {
+            cluster.login().requireConfirmed(Role.READ, "reading the metrics", LOGIN_PATIENCE);
+        } catch (SqlException e) {
+            if (e.state() != SqlState.CLUSTER_UNAVAILABLE) {
+                throw e;
+            }
+            var metrics = new Metrics();
+            metrics.reachability(false);
+            return metrics.sheet.text();
+        }
+        return of(Reading.of(cluster), cluster.recentCatalog());
     }
 
     static String of(Optional<Vitals> reading, Catalog catalog) {
         var metrics = new Metrics();
-        metrics.process(reading.isPresent());
+        metrics.reachability(reading.isPresent());
+        metrics.process();
         reading.ifPresent(vitals -> {
             metrics.cluster(vitals);
             metrics.flow(vitals);
@@ -48,9 +70,12 @@ public final class Metrics {
         return metrics.sheet.text();
     }
 
-    private void process(boolean inTouch) {
-        Runtime runtime = Runtime.getRuntime();
+    private void reachability(boolean inTouch) {
         sheet.gauge("coordinator_reachable", "Whether this node has a coordinator.", one(inTouch));
+    }
+
+    private void process() {
+        Runtime runtime = Runtime.getRuntime();
         sheet.gauge(
                 "process_start_time_seconds",
                 "When this node started.",

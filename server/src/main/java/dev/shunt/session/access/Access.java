@@ -114,8 +114,8 @@ public final class Access {
     }
 
     /**
-     * Runs what looks up names and authorizes their use. If that fails, the error is the one that it would have if the graph had only what this user may see,
-     * so that it tells nothing of other relations or their columns, not even that they exist.
+     * Runs what looks up names and authorizes their use. If that fails, the outcome is the one that it would have if the graph had only what this user may see,
+     * so that it tells nothing of other relations or their columns, not even that they exist. So the search path skips a relation on which the user has no privilege.
      */
     public <T> T discreetly(Catalog catalog, Function<Catalog, T> lookup) {
         try {
@@ -126,7 +126,7 @@ public final class Access {
             }
         }
         try {
-            var _ = lookup.apply(viewerOf(catalog).partOf(catalog));
+            return lookup.apply(viewerOf(catalog).partOf(catalog));
         } catch (SqlException failure) {
             throw failure.state() == SqlState.UNDEFINED_TABLE
                             && failure.getMessage().startsWith("relation ")
@@ -136,9 +136,6 @@ public final class Access {
                                     .formatted(failure.getMessage(), login.name()))
                     : failure;
         }
-        throw new SqlException(
-                SqlState.INSUFFICIENT_PRIVILEGE,
-                "permission denied for a relation on the search path; give each name its schema");
     }
 
     /** Whether the user may change any table at all. */
