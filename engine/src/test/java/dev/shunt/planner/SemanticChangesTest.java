@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Semantics;
+import dev.shunt.value.Zone;
 import java.util.HashMap;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,9 @@ class SemanticChangesTest {
             CREATE MATERIALIZED VIEW any_zone AS SELECT DISTINCT at AT TIME ZONE s FROM t;
             CREATE MATERIALIZED VIEW parsed AS SELECT DISTINCT s::timestamptz FROM t;
             CREATE MATERIALIZED VIEW matched AS SELECT count(*) FROM t WHERE s ~ 'a';
+            CREATE MATERIALIZED VIEW day AS SELECT DISTINCT s::date FROM t;
+            CREATE MATERIALIZED VIEW lazy AS SELECT DISTINCT regexp_replace(s, '<(a|b)*?>', '') FROM t;
+            CREATE MATERIALIZED VIEW plainly_lazy AS SELECT DISTINCT regexp_replace(s, '<.*?>', '') FROM t;
             CREATE MATERIALIZED VIEW squared AS SELECT sum(m * m) FROM t;
             """));
 
@@ -32,6 +36,12 @@ class SemanticChangesTest {
         zones.put("asia/almaty", zones.get("asia/bishkek"));
 
         assertThat(disputedWith(new Semantics(OWN.version(), zones))).containsExactly("almaty", "any_zone", "parsed");
+    }
+
+    @Test
+    void mendedCallsTouchOnlyTheirViewsAndThoseOfAnyZone() {
+        assertThat(disputedWith(new Semantics(OWN.version(), Zone.hashesOfRules())))
+                .containsExactlyInAnyOrder("any_zone", "parsed", "day", "lazy");
     }
 
     @Test

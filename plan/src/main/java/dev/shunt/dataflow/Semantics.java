@@ -1,15 +1,17 @@
 package dev.shunt.dataflow;
 
 import dev.shunt.value.Zone;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 
 /**
  * All that a process computes by, and that no dataflow says. A row is retracted by computing it again, so a store may be
  * kept only by processes that agree, in whatever it uses, with those that built it.
  *
  * @param version raised by a release that changes what some function gives, or mends a plan. All views are then built again
- * @param zones a hash of the JDK's rules for each region, by {@link Zone#regionOf}
+ * @param zones a hash of the JDK's rules for each region, by {@link Zone#regionOf}, and the revision of the {@link MendedCalls}
  */
 public record Semantics(int version, Map<String, Long> zones) {
     private static final int VERSION = 3;
@@ -31,6 +33,12 @@ public record Semantics(int version, Map<String, Long> zones) {
 
     /** A class of its own, as it loads the JDK's whole database of zones. */
     private static final class Own {
-        static final Semantics SEMANTICS = new Semantics(VERSION, Zone.hashesOfRules());
+        static final Semantics SEMANTICS = new Semantics(VERSION, rules());
+
+        private static Map<String, Long> rules() {
+            var rules = new TreeMap<>(Zone.hashesOfRules());
+            rules.put(MendedCalls.KEY, MendedCalls.REVISION);
+            return Collections.unmodifiableMap(rules);
+        }
     }
 }

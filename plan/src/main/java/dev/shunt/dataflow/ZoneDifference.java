@@ -10,9 +10,10 @@ import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 
-/** Finds the calls that two JDKs' rules for time zones may evaluate differently. In doubt, they do. */
+/** Finds the calls that two JDKs' rules for time zones may evaluate differently, and the {@link MendedCalls}. In doubt, they do. */
 final class ZoneDifference {
 
     private static final Set<Function> CASTS = EnumSet.of(Function.CAST, Function.CAST_IN_ZONE, Function.ASSIGN);
@@ -61,13 +62,14 @@ final class ZoneDifference {
 
     private boolean affects(Expression expression) {
         return expression instanceof Call call
-                && (usesDisputedZone(call) || call.arguments().stream().anyMatch(this::affects));
+                && (usesDisputedZone(call)
+                        || (differ(MendedCalls.KEY) && MendedCalls.include(call))
+                        || call.arguments().stream().anyMatch(this::affects));
     }
 
     /** A text that is read as an instant can name any zone. */
     private boolean usesDisputedZone(Call call) {
-        Type type = call.type().kind().isArray() ? call.type().element() : call.type();
-        if (readsText(call) && type.kind() == Type.Kind.TIMESTAMPTZ) {
+        if (kindReadFromText(call).equals(Optional.of(Type.Kind.TIMESTAMPTZ))) {
             return true;
         }
         return IN_A_ZONE.contains(call.function())
@@ -76,15 +78,22 @@ final class ZoneDifference {
     }
 
     private boolean isIn(String zone) {
-        String region = Zone.regionOf(zone);
-        return !Objects.equals(one.get(region), other.get(region));
+        return differ(Zone.regionOf(zone));
     }
 
-    private static boolean readsText(Call call) {
-        if (!CASTS.contains(call.function())) {
-            return false;
-        }
-        Type.Kind from = call.argument(0).type().kind();
-        return (from.isArray() ? from.element() : from).textual();
+    private boolean differ(String key) {
+        return !Objects.equals(one.get(key), other.get(key));
+    }
+
+    /** Empty unless it casts a text, or an array of them. */
+    static Optional<Type.Kind> kindReadFromText(Call call) {
+        return CASTS.contains(call.function()) && scalarKindOf(call.argument(0)).textual()
+                ? Optional.of(scalarKindOf(call))
+                : Optional.empty();
+    }
+
+    private static Type.Kind scalarKindOf(Expression value) {
+        Type.Kind kind = value.type().kind();
+        return kind.isArray() ? kind.element() : kind;
     }
 }

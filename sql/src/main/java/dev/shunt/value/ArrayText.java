@@ -17,7 +17,7 @@ final class ArrayText {
     }
 
     static ArrayValue parse(String text, Type element, Zone zone) {
-        return parse(text, item -> ValueText.parseInCast(item, element, zone));
+        return parse(text, item -> ValueText.parse(item, element, zone));
     }
 
     static ArrayValue parse(String text, Function<String, Object> element) {

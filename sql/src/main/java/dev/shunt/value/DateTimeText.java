@@ -7,12 +7,13 @@ import static dev.shunt.value.Gregorian.MICROS_PER_SECOND;
 import java.time.Month;
 import java.util.List;
 import java.util.Locale;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * Reads and prints dates, times and timestamps. It prints ISO, and reads ISO, month/day/year and the forms with a month's name, after any weekday.
+ * Reads and prints dates, times and timestamps. It prints ISO, and reads ISO, month/day/year and the forms with a month's name, also as {@link PrintedTimes}.
  * A type without a zone ignores one, as in PostgreSQL; JDBC always sends it.
  */
 final class DateTimeText {
@@ -34,6 +35,7 @@ final class DateTimeText {
     private static final Pattern COMPACT_ALONE = Pattern.compile("^()" + COMPACT_TIME + "(?!-\\d\\d-)");
     private static final Pattern COMPACT_AFTER_DATE =
             Pattern.compile("^((?:\\d{8}|\\d{6}|\\d{4}-\\d\\d-\\d\\d)(?:t|\\s+))" + COMPACT_TIME);
+    private static final Pattern TIME_AFTER_T = Pattern.compile("a?t\\d");
     private static final int MOST_OFFSET_HOURS = 15;
     private static final List<Pattern> FORMS = List.of(
             form("(?<year>\\d{3,9})[-/.](?<month>\\d{1,2}|[a-z]{3,9})[-/.](?<day>\\d{1,2})"),
@@ -257,13 +259,35 @@ final class DateTimeText {
 
     private static Moment parse(String text, String typeName) {
         String lower = text.trim().toLowerCase(Locale.ROOT);
-        String usual = withColons(COMPACT_AFTER_DATE, WEEKDAY.matcher(lower).replaceFirst(""));
+        return read(withColons(COMPACT_AFTER_DATE, WEEKDAY.matcher(lower).replaceFirst("")), text)
+                .or(() -> read(PrintedTimes.inUsualOrder(lower), text))
+                .orElseGet(() -> named(lower, text, typeName));
+    }
+
+    private static Optional<Moment> read(String usual, String text) {
         for (Pattern form : FORMS) {
             Matcher fields = form.matcher(usual);
-            if (fields.matches() && month(fields.group("month")) >= 0 && knowsZone(fields)) {
-                return new Moment(days(fields, text), time(fields, text), zone(fields, text));
+            if (fields.matches()
+                    && month(fields.group("month")) >= 0
+                    && knowsZone(fields)
+                    && !takesTimeForZone(fields, usual)) {
+                return Optional.of(new Moment(days(fields, text), time(fields, text), zone(fields, text)));
             }
         }
+        return Optional.empty();
+    }
+
+    /** The ends of {@code 2024-03-05T14} and {@code 20240305-1430} have the forms of zones. */
+    private static boolean takesTimeForZone(Matcher fields, String usual) {
+        return TIME_AFTER_T
+                        .matcher(Objects.requireNonNullElse(fields.group("zone"), ""))
+                        .lookingAt()
+                || (fields.group("hour") == null
+                        && "-".equals(fields.group("sign"))
+                        && Character.isDigit(usual.charAt(fields.start("sign") - 1)));
+    }
+
+    private static Moment named(String lower, String text, String typeName) {
         return switch (lower) {
             case "epoch" -> new Moment(0, 0, Optional.of(Zone.UTC));
             case "infinity", "-infinity", "now", "today", "tomorrow", "yesterday" ->

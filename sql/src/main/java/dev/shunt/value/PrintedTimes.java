@@ -2,14 +2,13 @@ package dev.shunt.value;
 
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Locale;
 import java.util.regex.Pattern;
 
 /** Puts the fields of a time, as git, a browser or a web server prints it, in the order that {@link DateTimeText} reads. It judges none of them. */
 final class PrintedTimes {
     /** The colon is that of a web server's {@code 05/Mar/2024:09:15:00}. */
     private static final Pattern BETWEEN_FIELDS =
-            Pattern.compile("[\\s\\h,;@()\\[\\]\"']+|(?<=\\d)_(?=\\d)|(?<=/\\d{4}):");
+            Pattern.compile("[\\s\\h,;@()\\[\\]\"']+|(?<=\\d)_(?=\\d)|(?<=/\\d{4}):|(?<=\\s)t(?=\\d+:)");
 
     private static final Pattern WITHIN_DATE = Pattern.compile("[-/.]|(?<=\\d)(?=[a-z])|(?<=[a-z])(?=\\d)");
     private static final Pattern NOISE = Pattern.compile("at|on|t|" + DateTimeText.WEEKDAYS);
@@ -18,12 +17,12 @@ final class PrintedTimes {
 
     private PrintedTimes() {}
 
-    /** {@code Tue Mar 5 09:15:00 CET 2024} becomes {@code mar-5-2024 09:15:00 cet}. */
-    static String inUsualOrder(String text) {
+    /** {@code tue mar 5 09:15:00 cet 2024} becomes {@code mar-5-2024 09:15:00 cet}. */
+    static String inUsualOrder(String lowerCase) {
         var date = new ArrayList<String>();
         var time = new ArrayList<String>();
         var zoneAndEra = new ArrayList<String>();
-        for (String field : BETWEEN_FIELDS.split(text.toLowerCase(Locale.ROOT), MOST_FIELDS)) {
+        for (String field : BETWEEN_FIELDS.split(lowerCase, MOST_FIELDS)) {
             if (field.isEmpty() || NOISE.matcher(field).matches()) {
                 continue;
             }
@@ -36,6 +35,6 @@ final class PrintedTimes {
                 zoneAndEra.add(field);
             }
         }
-        return String.join("-", date) + " " + String.join(" ", time) + " " + String.join(" ", zoneAndEra);
+        return (String.join("-", date) + " " + String.join(" ", time) + " " + String.join(" ", zoneAndEra)).strip();
     }
 }

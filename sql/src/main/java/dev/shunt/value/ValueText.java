@@ -2,7 +2,6 @@ package dev.shunt.value;
 
 import java.math.BigDecimal;
 import java.util.Locale;
-import java.util.function.Function;
 
 /** Values as text, the way PostgreSQL 15 reads and prints them with its default settings. NULL passes through. */
 public final class ValueText {
@@ -15,22 +14,6 @@ public final class ValueText {
 
     /** Applies the type's precision or length as an assignment would. The zone is that of an instant which names none. */
     public static Object parse(String text, Type type, Zone zone) {
-        if (text == null) {
-            return null;
-        }
-        return switch (type.kind()) {
-            case DATE, TIMESTAMP, TIMESTAMPTZ -> parseMoment(text, moment -> parseInCast(moment, type, zone));
-            case DATE_ARRAY, TIMESTAMP_ARRAY, TIMESTAMPTZ_ARRAY ->
-                ArrayText.parse(text, item -> parse(item, type.element(), zone));
-            default -> parseInCast(text, type, zone);
-        };
-    }
-
-    /**
-     * As above, but without {@link PrintedTimes}. A view retracts a row by computing it again, so a cast could learn those
-     * only by building all views again.
-     */
-    public static Object parseInCast(String text, Type type, Zone zone) {
         return text == null ? null : type.kind().descriptor().read(text, type, zone);
     }
 
@@ -41,9 +24,7 @@ public final class ValueText {
         }
         return switch (type.kind()) {
             case TIME -> Times.round(DateTimeText.parseTimeIntoUtc(text), type);
-            case TIMESTAMP ->
-                Times.round(
-                        Zone.UTC.toLocal(parseMoment(text, moment -> DateTimeText.parseZoned(moment, Zone.UTC))), type);
+            case TIMESTAMP -> Times.round(Zone.UTC.toLocal(DateTimeText.parseZoned(text, Zone.UTC)), type);
             case TIME_ARRAY, TIMESTAMP_ARRAY -> ArrayText.parse(text, item -> parseIntoUtc(item, type.element()));
             default -> parse(text, type);
         };
@@ -67,21 +48,6 @@ public final class ValueText {
             case Interval interval -> IntervalText.format(interval);
             case Object datum -> ((Datum) datum).text(zone);
         };
-    }
-
-    private static <T> T parseMoment(String text, Function<String, T> reader) {
-        try {
-            return reader.apply(text);
-        } catch (SqlException asWritten) {
-            if (asWritten.state() != SqlState.INVALID_DATETIME_FORMAT) {
-                throw asWritten;
-            }
-            try {
-                return reader.apply(PrintedTimes.inUsualOrder(text));
-            } catch (SqlException _) {
-                throw asWritten;
-            }
-        }
     }
 
     static SqlException invalid(SqlState state, String typeName, String text) {

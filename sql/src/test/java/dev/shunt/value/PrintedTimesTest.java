@@ -1,12 +1,8 @@
 package dev.shunt.value;
 
-import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.expression.builtin.Casts;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,7 +15,6 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** One instant as git, date, C's ctime, a browser, Java and a web server print it. PostgreSQL reads them all. */
 class PrintedTimesTest {
@@ -60,6 +55,11 @@ class PrintedTimesTest {
                 "",
                 ".",
                 "Mar 5 09:15:00",
+                "2024-03-05T14",
+                "2024-03-05 14",
+                "2024-03-05-14:30:00",
+                "20240305-1430",
+                "2024-03-05_1430",
                 "2024-03-05 9 AM",
                 "2024-03-05 09:15:00,123",
                 "2024-03-05 09:15 10:15",
@@ -72,13 +72,6 @@ class PrintedTimesTest {
         assertThatThrownBy(() -> ValueText.parse(text, INSTANT))
                 .isInstanceOf(SqlException.class)
                 .hasMessage("invalid input syntax for type timestamp with time zone: \"%s\"", text);
-    }
-
-    @Test
-    @ExpectedToFail(value = "A cast reads a time only after its whole date", withExceptions = BrokenPromise.class)
-    void aCastReadsThemToo() {
-        promised(() -> assertThatCode(() -> PRINTED.forEach(text -> Casts.cast(text, INSTANT)))
-                .doesNotThrowAnyException());
     }
 
     private static void assertAgrees(Connection postgres, String text, Type type) throws SQLException {

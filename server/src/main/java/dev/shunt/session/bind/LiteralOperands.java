@@ -95,6 +95,8 @@ final class LiteralOperands {
 
     private Type typeName() {
         lexer.require(lexer.token() == TokenKind.WORD);
+        // The parser knows their default length.
+        lexer.require(!lexer.at("char") && !lexer.at("character"));
         String name = lexer.take();
         return Calls.typeNamed(name.equals("double") && lexer.accept("precision") ? "float8" : name, List.of())
                 .orElseThrow(lexer::unexpected);

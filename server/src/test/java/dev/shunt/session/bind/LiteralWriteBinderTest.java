@@ -71,6 +71,8 @@ class LiteralWriteBinderTest {
             "'1'::double precision",
             "NULL::text",
             "'abcde'::varchar",
+            "'abc'::character",
+            "'abc'::char",
             "'1' ::int",
             "'1'::numeric(3,1)",
             "1::text",

@@ -46,8 +46,8 @@ public final class Casts {
             return toString(value, type, zone, Values::truncate);
         }
         return switch (value) {
-            case String text -> ValueText.parseInCast(text, type, zone);
-            case PaddedText text -> ValueText.parseInCast(text.padded(), type, zone);
+            case String text -> ValueText.parse(text, type, zone);
+            case PaddedText text -> ValueText.parse(text.padded(), type, zone);
             case ArrayValue array -> each(array, element -> cast(element, type.element(), zone));
             case Jsonb json
             when kind != Kind.JSONB -> kind == Kind.JSON ? json.toString() : cast(scalarOf(json, type), type, zone);

@@ -8,7 +8,6 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import java.util.ArrayList;
-import java.util.List;
 import java.util.Objects;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
@@ -22,12 +21,9 @@ public final class RegularExpression {
     private static final Pattern FOREIGN =
             Pattern.compile("\\\\[^dDsSwWnrtfy[:punct:] ]|\\(\\?[^:]|\\[[.=]|\\[:[<>]:\\]|^\\*\\*\\*");
 
-    /** A quantifier, with the question mark that makes it lazy, or something else to step over. */
-    private static final java.util.regex.Pattern TOKEN = java.util.regex.Pattern.compile(
-            "\\\\.|\\(\\?:|\\[\\^?+]?+(?:\\[:[a-z]+:]|\\\\.|[^]])*+]|(?<quantifier>[*+?|]|\\{\\d+,\\d*})(?<lazy>\\?)?|.",
-            java.util.regex.Pattern.DOTALL);
-
     private static final java.util.regex.Pattern ESCAPE = java.util.regex.Pattern.compile("\\\\.");
+
+    private static final String CONTROLS = "[:cntrl:]";
 
     private final String source;
     private final boolean global;
@@ -60,6 +56,11 @@ public final class RegularExpression {
         compile();
     }
 
+    /** Whether the release before may have found other matches. */
+    public static boolean wasMisread(String source) {
+        return source.contains(CONTROLS) || Greediness.of(source) != Greediness.ofFirstQuantifier(source);
+    }
+
     void forgetPrograms() {
         programs = null;
     }
@@ -74,7 +75,8 @@ public final class RegularExpression {
     }
 
     private Programs compile() {
-        String spelled = TOKEN.matcher(source).replaceAll(token -> Matcher.quoteReplacement(inRe2(token.group())));
+        String spelled =
+                Greediness.TOKEN.matcher(source).replaceAll(token -> Matcher.quoteReplacement(inRe2(token.group())));
         int options = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0);
         Pattern pattern;
         try {
@@ -83,21 +85,16 @@ public final class RegularExpression {
             throw new SqlException(
                     SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + invalid.getDescription());
         }
-        // In PostgreSQL the first quantifier decides whether the whole match is the longest or the shortest.
-        List<Boolean> lazy = TOKEN.matcher(source)
-                .results()
-                .filter(token -> token.group(1) != null)
-                .map(token -> token.group(2) != null)
-                .toList();
-        boolean longest = lazy.isEmpty() || !lazy.getFirst() || (source.endsWith("$") && !source.endsWith("\\$"));
+        boolean longest = Greediness.of(source) != Greediness.LAZY || (source.endsWith("$") && !source.endsWith("\\$"));
         var compiled = new Programs(
-                pattern, longest ? pattern : lazy.contains(false) ? null : Pattern.compile(spelled, options));
+                pattern,
+                longest ? pattern : Greediness.hasGreedyPart(source) ? null : Pattern.compile(spelled, options));
         programs = compiled;
         CompiledPatterns.OF_THIS_HEAP.add(this, longest ? items : 2 * items);
         return compiled;
     }
 
-    /** RE2's own class of spaces lacks the vertical tab. */
+    /** RE2's own class of spaces lacks the vertical tab, and that of controls all beyond ASCII. */
     private static String inRe2(String token) {
         if (token.equals("\\y")) {
             return "\\b";
@@ -107,6 +104,9 @@ public final class RegularExpression {
             case "\\S" -> "[:^space:]";
             default -> "$0";
         });
+        if (token.indexOf(CONTROLS) > 0) {
+            return spelled.replace(CONTROLS, "\\x80-\\x9f" + CONTROLS);
+        }
         return token.startsWith("\\") && !spelled.equals(token) ? "[" + spelled + "]" : spelled;
     }
 
