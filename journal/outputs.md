@@ -12,7 +12,7 @@ one may have stopped, or lost its state.
 
 Only the second was built. Whether an output equals its view is known only once all shards have reported, since any may hold a row that fails a check. So the stamp is an
 empty epoch of its own, just before the cut. An output that is not whole is simply left out of it, and its changes go on adding up. That one rule covers failing views, unfinished
-transactions, large loads, rebuilds and views that are set aside. Its price is that a large load delays the other writes to the same view; an output on twins would not, and was not built.
+transactions, large loads, rebuilds and views that are set aside. Its price is that a large load delays the other writes to the same view; [an output on twins](bugs/subscribers-waited-for-a-load.md) has since ended that.
 
 ## The difference at a swap
 | Option | Against |

@@ -13,6 +13,8 @@ A statement's point is the earliest that it read. Our first fix depended on the 
 
 That fix left `COPY` blind. Reading the code for it showed one more hole: beyond 200,000 keys, `ConflictWatch` took a table's first read for its earliest. After a miss,
 a large `UPDATE` and then the `INSERT`, it did not see a row that had come before the `UPDATE`. It now goes back to the earliest point.
+An independent test of histories (model-run) found both, and a third: an `INSERT` that ended a batch without `BEGIN` passed for a statement on its own, as the `UPDATE` had written nothing.
+After its conflict it was run again, alone and blind. A miss now counts as work of the transaction.
 
 **Tests.** `LostUpdatesTest`, `LargeTransactionIT.aRowThatAnUpdateMissedIsNotOverwrittenAfterALargeUpdate`.
 

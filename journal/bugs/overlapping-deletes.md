@@ -33,7 +33,7 @@ A lookup in a table that has been dropped fails at once. It used to wait 12 s, a
 If B is told 0 and A rolls back, the row is there and always was. If B is told 1 and both commit, it was counted twice. So B must wait without limit, as in
 PostgreSQL, or one of them must be able to fail. A deadlock is the same case, and PostgreSQL fails one there too. Here B waits for 5 s, or 7 s if the holder has
 locked something meanwhile, and then takes the lock. The first to commit wins.
-`OverlappingDeletesTest.aBlindTransactionCommitsThoughAnotherDeletesARowThatItCounted` is expected to fail.
+B has since been made to [wait as in PostgreSQL](silent-delete-lost-its-lock.md).
 
 The coordinator holds no more than a million keys, and only in memory. A new one grants nothing for half a second, in which the nodes tell it what they
 hold, up to 65,000 keys of each transaction. A node that is out of touch for longer can lose its locks, as it can its transactions.

@@ -190,7 +190,9 @@ class LargeTransactionIT {
             awaitMidLoad(slow, copy);
             long last = 2 * (5L * ROWS - 1);
             assertThat(statement.executeUpdate("DELETE FROM items WHERE id IN (%d, %d)".formatted(2 * ROWS, last - 4)))
-                    .as("the large COPY has yet to add its first new row, and this late one")
+                    .as("the large COPY is committed, with its first new row and this late one")
+                    .isEqualTo(2);
+            assertThat(statement.executeUpdate("DELETE FROM items WHERE id = " + (last - 4)))
                     .isZero();
             copy(other, 1, 80_000);
             assertThat(Postgres.query(third, "DELETE FROM items WHERE id = 2 RETURNING id"))
@@ -202,7 +204,7 @@ class LargeTransactionIT {
                     .as("0 and the last of the large COPY, and 1 of the small one")
                     .isEqualTo(3);
             copy.get();
-            assertTotal(5 * ROWS + 80_000 - 5, 5 * ROWS + 80_000 - 5);
+            assertTotal(5 * ROWS + 80_000 - 7, 5 * ROWS + 80_000 - 7);
         }
     }
 
@@ -219,6 +221,9 @@ class LargeTransactionIT {
 
             Postgres.execute(other, "INSERT INTO items VALUES (2, 8), (%d, 8)".formatted(2 * (5L * ROWS - 1)));
 
+            assertThat(Postgres.query(other, "UPDATE items SET n = n WHERE id = %d RETURNING n".formatted(4 * ROWS)))
+                    .as("a row that it adds")
+                    .hasSize(1);
             eventually(() -> assertThat(slow.status().largeTransaction()).isEmpty());
             assertTotal(5 * ROWS, 5 * ROWS + 14);
         }

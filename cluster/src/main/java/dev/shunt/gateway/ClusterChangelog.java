@@ -149,6 +149,7 @@ final class ClusterChangelog implements Changelog {
                         .map(failure -> "it fails on the row %s: %s".formatted(failure.row(), failure.message())))
                 .or(() -> snapshot.unfinishedLoad()
                         .filter(load -> load.affected().contains(view))
+                        .filter(_ -> snapshot.frontier().readFrom(output.id()).equals(output.id()))
                         .map(_ -> "a large transaction is being applied"));
     }
 

@@ -174,24 +174,36 @@ public final class Gateway implements Database, Worker.Readers {
         var request = new ToCoordinator.FindRows(
                 ToCoordinator.HashedKeys.of(keys.table().id(), keys.keys()),
                 Optional.of(incarnation).filter(_ -> inTurn));
-        Pins.Asking asking = pins.beginAsking();
-        try {
-            ToCoordinator.PendingChanges pending = coordinator.ask(ToCoordinator.PENDING_ROWS, request);
-            LayoutCache.Version version = layouts.newest();
-            return pending.changes()
-                    .filter(_ -> version.name()
-                            .equals(LayoutCache.Name.of(pending.frontier().publication())))
-                    .map(block -> {
-                        var changes = new ArrayList<RowChange>();
-                        block.forEach(changes::add);
-                        return new LatestRows(
-                                new ClusterSnapshot(transport, pending.frontier(), version, pins, _ -> true),
-                                changes,
-                                pending.upTo());
-                    });
-        } finally {
-            pins.endAsking(asking);
-        }
+        do {
+            Pins.Asking asking = pins.beginAsking();
+            try {
+                ToCoordinator.PendingChanges pending = coordinator.ask(ToCoordinator.PENDING_ROWS, request);
+                if (pending.locked().isEmpty()) {
+                    return latestRows(pending);
+                }
+            } finally {
+                pins.endAsking(asking);
+            }
+            if (inTurn) {
+                endTurn(keys);
+            }
+        } while (CoordinatorLink.pause());
+        throw CoordinatorLink.cancelled();
+    }
+
+    private Optional<LatestRows> latestRows(ToCoordinator.PendingChanges pending) {
+        LayoutCache.Version version = layouts.newest();
+        return pending.changes()
+                .filter(_ -> version.name()
+                        .equals(LayoutCache.Name.of(pending.frontier().publication())))
+                .map(block -> {
+                    var changes = new ArrayList<RowChange>();
+                    block.forEach(changes::add);
+                    return new LatestRows(
+                            new ClusterSnapshot(transport, pending.frontier(), version, pins, _ -> true),
+                            changes,
+                            pending.upTo());
+                });
     }
 
     @Override
@@ -262,6 +274,11 @@ public final class Gateway implements Database, Worker.Readers {
     @Override
     public List<Long> openLoads() {
         return loads.open();
+    }
+
+    @Override
+    public Optional<List<Long>> lockHolders() {
+        return Optional.of(locks.holders()).filter(_ -> shape.get().featureLevel() >= 5);
     }
 
     @Override

@@ -26,8 +26,8 @@ import java.util.function.Supplier;
  * Finds which of many keys have rows after all acknowledged writes. It reads the newest epoch, with one request to each node
  * that leads some of them, and lays the writes that are still to be computed over that.
  *
- * <p>A large load is left out until it has ended, as it is from reads. As in PostgreSQL, a key that it will add has no row
- * yet, and the lookup waits for a row that it changes.
+ * <p>A large load is left out until it has ended, as it is from reads. But a DELETE comes after it, so a key that it
+ * puts has a row. The lookup waits for a key of which it cannot tell what the load leaves.
  */
 final class KeyLookup {
     /** Looking more up in vain would cost more than the round trip that it may save. */
@@ -66,16 +66,22 @@ final class KeyLookup {
             Pins.Asking asking = pins.beginAsking();
             try {
                 Optional<KeyQuestions> early = askEarly(keys);
-                Pending pending = coordinator.ask(
-                        ToCoordinator.PENDING, new FindPending(hashed, wanted.map(RemoteLocks.Request::message)));
+                var question = new FindPending(hashed, wanted.map(RemoteLocks.Request::message));
+                Optional<Pending> answer =
+                        RemoteLocks.unlessLocked(() -> coordinator.ask(ToCoordinator.PENDING, question));
+                if (answer.isEmpty()) {
+                    continue;
+                }
+                Pending pending = answer.get();
                 lastFrontier = pending.frontier();
                 if (wanted.isPresent()) {
                     wanted.get().granted().run();
                     wanted = Optional.empty();
                     deadline = System.nanoTime() + CoordinatorLink.PATIENCE.toNanos();
                 }
-                boolean[] present = presentAfter(pending, keys, early);
-                if (!isAnyLocked(present, hashed, pending)) {
+                if (pending.locked().length == 0) {
+                    boolean[] present = presentAfter(pending, keys, early);
+                    pending.loaded().ifPresent(loaded -> addLoaded(present, hashed, loaded));
                     return new FoundKeys(pending.upTo(), present);
                 }
                 failures = 0;
@@ -150,16 +156,13 @@ final class KeyLookup {
         return tables.stream().mapToInt(some -> some.keys().size()).sum();
     }
 
-    private static boolean isAnyLocked(boolean[] present, List<HashedKeys> tables, Pending pending) {
-        var locked = new LongOpenHashSet(pending.locked());
+    private static void addLoaded(boolean[] present, List<HashedKeys> tables, long[] loaded) {
+        var hashes = new LongOpenHashSet(loaded);
         int place = 0;
-        for (HashedKeys table : tables) {
-            for (long hash : table.hashes()) {
-                if (present[place++] && locked.contains(hash)) {
-                    return true;
-                }
+        for (HashedKeys keys : tables) {
+            for (long hash : keys.hashes()) {
+                present[place++] |= hashes.contains(hash);
             }
         }
-        return false;
     }
 }

@@ -8,12 +8,15 @@ import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /** The locks that this node's transactions hold. The coordinator keeps them only in memory, so the next is told of them. */
@@ -36,6 +39,22 @@ final class RemoteLocks {
         var locks = new Held(holder);
         open.put(locks.number(), locks);
         return locks;
+    }
+
+    List<Long> holders() {
+        return List.copyOf(open.keySet());
+    }
+
+    /** For a request that takes locks. Empty if an open transaction still has one, so that it must be sent again. */
+    static <T> Optional<T> unlessLocked(Supplier<T> request) {
+        try {
+            return Optional.of(request.get());
+        } catch (SqlException refusal) {
+            if (refusal.state() != SqlState.LOCK_NOT_AVAILABLE) {
+                throw refusal;
+            }
+            return Optional.empty();
+        }
     }
 
     /** The link must know that term's coordinator already. */
@@ -122,7 +141,14 @@ final class RemoteLocks {
 
         private void lock(KeysWritten keys) {
             Request request = request(keys);
-            var _ = coordinator.ask(ToCoordinator.LOCK, request.message);
+            Supplier<Boolean> attempt = () -> {
+                var _ = coordinator.ask(ToCoordinator.LOCK, request.message);
+                return true;
+            };
+            boolean granted = false;
+            while (!granted) {
+                granted = unlessLocked(attempt).isPresent();
+            }
             request.granted.run();
         }
 
@@ -146,7 +172,7 @@ final class RemoteLocks {
             }
         }
 
-        /** If this is lost, the next to come takes the locks after a wait. */
+        /** If this is lost, the next to come takes the locks a few seconds after the transaction has ended. */
         private synchronized void unlock(Optional<long[]> some) {
             some.ifPresentOrElse(given -> LongStream.of(given).forEach(hashes::remove), hashes::clear);
 

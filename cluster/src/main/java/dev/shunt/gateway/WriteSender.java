@@ -16,6 +16,7 @@ import dev.shunt.protocol.WriteResult;
 import dev.shunt.protocol.WriteResult.Reason;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -186,7 +187,12 @@ final class WriteSender {
                 }
                 Reason reason = ((WriteResult.NotTaken) result).reason();
                 long now = System.nanoTime();
-                lastInTouch = reason == Reason.BEHIND ? now : lastInTouch;
+                lastInTouch = reason == Reason.BEHIND || reason == Reason.LOCKED ? now : lastInTouch;
+                if (reason == Reason.LOCKED && !mayHaveCommitted) {
+                    // It waits as a statement does: until the other transaction ends, or it is cancelled.
+                    Supervision.check();
+                    start = now;
+                }
                 if (reason == Reason.DISK_FULL
                         || now - lastInTouch > CoordinatorLink.PATIENCE.toNanos()
                         || now - start > PATIENCE_WHILE_BEHIND.toNanos()
@@ -248,6 +254,7 @@ final class WriteSender {
                 case NOT_COORDINATOR, PIECE_MISSING ->
                     "no coordinator could be reached; a majority of the log's nodes may be down or cut off";
                 case BEHIND -> "the cluster is too far behind to take it; see shunt status";
+                case LOCKED -> "an open transaction has deleted the same row";
                 case LAPSED -> "requests take too long to reach the coordinator";
                 case DISK_FULL -> "a node's disk is full";
             };

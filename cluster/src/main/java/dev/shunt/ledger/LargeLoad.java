@@ -2,30 +2,40 @@ package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.Portion;
+import dev.shunt.protocol.WritePart;
+import dev.shunt.value.Since;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
  * A load that is committed, but would take so many epochs that it enters the backlog only a few slices at a time. Other
- * transactions enter between those, and so are neither held up nor hidden by it. By its {@link LoadLocks}, none of them changes
- * a key of the load's, so their order does not matter.
+ * transactions enter between those, and so are neither held up nor hidden by it. By its {@link LoadLocks}, none of them depends on
+ * a key of the load's. Those that write one are its {@link Overwrites}, and enter once more after its last slice.
  *
  * <p>A load may also reserve its place before it has its rows. It then reads the tables as they were at that place, and
- * nothing can conflict with it, as all later changes wait for it just the same.
+ * nothing can conflict with it, as all later changes come after it just the same.
  */
 final class LargeLoad {
-    record Saved(LoadInProgress progress, List<Portion> queue, boolean reserving, LoadLocks locks) {}
+    record Saved(
+            LoadInProgress progress,
+            List<Portion> queue,
+            boolean reserving,
+            LoadLocks locks,
+            @Since(5) Optional<ChangeBlock> overwrites) {}
 
     private final Deque<Portion> queue = new ArrayDeque<>();
+    private final Overwrites overwrites;
     private LoadInProgress progress;
 
     /** True until a load that has reserved its place commits or is abandoned. */
@@ -36,27 +46,34 @@ final class LargeLoad {
     private long queuedBytes;
 
     LargeLoad(CommitPoint from, LoadManifest load, LoadLocks locks) {
-        this(new Saved(new LoadInProgress(from, load.keys().tables(), List.of()), load.portions(), false, locks));
+        this(new Saved(
+                new LoadInProgress(from, load.keys().tables(), List.of()),
+                load.portions(),
+                false,
+                locks,
+                Optional.empty()));
     }
 
-    LargeLoad(CommitPoint from, Step.ReserveLoad step) {
+    LargeLoad(CommitPoint from, Step.ReserveLoad step, int featureLevel) {
         List<StoreId> tables = step.bounds().stream().map(KeyBounds::table).toList();
         this(new Saved(
                 new LoadInProgress(from, tables, List.of()),
                 List.of(),
                 true,
-                LoadLocks.ofBounds(step.load(), step.bounds())));
+                LoadLocks.ofBounds(step.load(), step.bounds(), featureLevel),
+                Optional.empty()));
     }
 
     LargeLoad(Saved saved) {
         progress = saved.progress;
         reserving = saved.reserving;
         locks = saved.locks;
+        overwrites = new Overwrites(saved.overwrites);
         saved.queue.forEach(this::enqueue);
     }
 
     Saved save() {
-        return new Saved(progress, List.copyOf(queue), reserving, locks);
+        return new Saved(progress, List.copyOf(queue), reserving, locks, overwrites.save());
     }
 
     LoadLocks locks() {
@@ -77,9 +94,10 @@ final class LargeLoad {
     }
 
     /** Ends the reservation, with the rows of its load or with none. */
-    void stopWaiting(Optional<LoadManifest> rows) {
-        locks = rows.map(LoadLocks::ofReserved).orElseGet(() -> LoadLocks.ofBounds(locks.load(), List.of()));
-        rows.ifPresent(load -> load.portions().forEach(this::enqueue));
+    void stopWaiting(Optional<WritePart.Conditions> commit) {
+        locks = locks.narrowedTo(commit);
+        locks.rows().ifPresent(load -> load.portions().forEach(this::enqueue));
+        overwrites.removeIf(change -> !locks.spans(change));
         // Even with nothing in it, there must be a last piece, after which the tables can be read again.
         queue.add(Portion.EMPTY);
         reserving = false;
@@ -98,6 +116,10 @@ final class LargeLoad {
         return queuedBytes;
     }
 
+    long overwrittenBytes() {
+        return overwrites.bytes();
+    }
+
     Stream<LoadFile> files() {
         return queue.stream().flatMap(portion -> portion.files().stream());
     }
@@ -113,8 +135,45 @@ final class LargeLoad {
         progress = progress.withWritesTo(keys.tables());
     }
 
+    /** Another transaction has committed. It is {@code cleared} if it is known to have none of the load's keys. */
+    void followedBy(List<ChangeBlock> blocks, Optional<LoadManifest> load, boolean cleared) {
+        boolean mayBeReplaced = !cleared && hasRowsToCome();
+        if (locks.deleted().isEmpty() || (!mayBeReplaced && overwrites.isEmpty())) {
+            return;
+        }
+        blocks.forEach(block -> block.forEach(change -> {
+            if (mayBeReplaced && locks.spans(change)) {
+                overwrites.put(change);
+            } else if (!overwrites.isEmpty()) {
+                overwrites.removeKeyOf(change);
+            }
+        }));
+        // A load that is not cleared lies outside the bounds.
+        load.filter(_ -> cleared).flatMap(other -> other.keys().hashes()).ifPresent(overwrites::removeKeys);
+    }
+
+    /** Empty once the overwrites have begun to leave. */
+    Optional<long[]> undeleted(long[] hashes) {
+        return Optional.of(LongStream.of(hashes)
+                        .filter(hash -> !overwrites.deletes(hash))
+                        .toArray())
+                .filter(_ -> hasRowsToCome());
+    }
+
+    private boolean hasRowsToCome() {
+        return reserving || queue.size() > 1 || !queue.getFirst().files().isEmpty();
+    }
+
     /** Gives what is next, or about so many rows of it if it is a slice with more. */
     Portion release(long mostRows) {
+        if (!overwrites.isEmpty()) {
+            if (!hasRowsToCome()) {
+                return new Portion(overwrites.take(mostRows), List.of());
+            } else if (!queue.getLast().files().isEmpty()) {
+                // It ends with this piece, which comes after the overwrites.
+                queue.add(Portion.EMPTY);
+            }
+        }
         Portion next = queue.remove();
         Optional<Portion.Halves> halves = next.divide(mostRows);
         if (halves.isPresent()) {

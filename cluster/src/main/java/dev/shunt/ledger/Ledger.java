@@ -206,6 +206,14 @@ public final class Ledger implements LogApplier {
         return transactions.locks();
     }
 
+    /** Those of these keys of the large load that no later write has deleted. Empty if that is not known any more. */
+    public synchronized Optional<long[]> undeletedKeysOf(long load, long[] hashes) {
+        return transactions
+                .largeLoad()
+                .filter(large -> large.locks().load() == load)
+                .flatMap(large -> large.undeleted(hashes));
+    }
+
     /** All the pieces of the transaction, if the part would commit it now unless one of its keys were locked. */
     public synchronized Optional<List<ChangeBlock>> blocksCommittedBy(WritePart part) {
         return transactions.blocksCommittedBy(part);
@@ -407,7 +415,13 @@ public final class Ledger implements LogApplier {
     public synchronized long heldBytes() {
         return transactions.backlog().bytes()
                 + transactions.reservedBytes()
+                + overwrittenBytes()
                 + transactions.largeLoad().map(LargeLoad::queuedBytes).orElse(0L);
+    }
+
+    /** The part of that which stays until the large load has ended; see {@link Overwrites}. */
+    public synchronized long overwrittenBytes() {
+        return transactions.largeLoad().map(LargeLoad::overwrittenBytes).orElse(0L);
     }
 
     /** As of {@link #committed}. */

@@ -168,12 +168,18 @@ final class Transactions {
     }
 
     /** A clearance that was given against an earlier load counts for nothing. */
+    private static boolean isCleared(WritePart part, LoadLocks locks, Step.AcceptWrites step) {
+        return step.cleared().contains(new Step.Cleared(part.transaction(), locks.load()));
+    }
+
     private boolean isLockedOut(WritePart part, List<ChangeBlock> blocks, Step.AcceptWrites step) {
         return !hasReserved(part)
-                && locks().filter(held -> !step.cleared().contains(new Step.Cleared(part.transaction(), held.load())))
+                && locks().filter(held -> !isCleared(part, held, step))
                         .filter(held -> held.contestedBy(blocks, part.commitIf().orElseThrow())
                                 .map(hashes -> hashes.length > 0)
                                 .orElse(true))
+                        .filter(held ->
+                                !held.mayBeOverwrittenBy(blocks, part.commitIf().orElseThrow()))
                         .isPresent();
     }
 
@@ -214,7 +220,7 @@ final class Transactions {
     /** False if another large load is under way, or this one is no longer open. */
     boolean reserve(Step.ReserveLoad step) {
         if (largeLoad.isEmpty() && loads.isOpen(step.load())) {
-            largeLoad = Optional.of(new LargeLoad(backlog.end(), step));
+            largeLoad = Optional.of(new LargeLoad(backlog.end(), step, featureLevel));
             backlog.add(Portion.EMPTY, true, loadInProgress());
             // Whoever has read one of these keys would commit after the load, without having seen it.
             recentKeys.add(backlog.end(), new KeysWritten(step.bounds(), Optional.empty()));
@@ -303,6 +309,7 @@ final class Transactions {
             outcomes.remember(id, new Outcome.Recount());
             return new WriteResult.Decided(new Outcome.Recount());
         }
+        Optional<LargeLoad> earlierLoad = largeLoad;
         boolean lost = part.load().isPresent()
                 && !(loads.close(part.load().get().load())
                         && part.load().get().files().allMatch(durable));
@@ -317,7 +324,9 @@ final class Transactions {
             recentDeletions.add(point, deletions.keys());
         }
         if (hasReserved(part)) {
-            largeLoad.orElseThrow().stopWaiting(part.load().filter(_ -> outcome instanceof Outcome.Committed));
+            largeLoad.orElseThrow().stopWaiting(part.commitIf().filter(_ -> outcome instanceof Outcome.Committed));
+        } else if (outcome instanceof Outcome.Committed) {
+            earlierLoad.ifPresent(large -> large.followedBy(blocks, part.load(), isCleared(part, large.locks(), step)));
         }
         outcomes.remember(id, outcome);
         return new WriteResult.Decided(outcome);
@@ -369,7 +378,7 @@ final class Transactions {
     private void append(LoadManifest load, WritePart.Conditions conditions, long largeRows) {
         List<Portion> portions;
         if (load.rows() >= largeRows) {
-            largeLoad = Optional.of(new LargeLoad(backlog.end(), load, LoadLocks.of(load, conditions)));
+            largeLoad = Optional.of(new LargeLoad(backlog.end(), load, LoadLocks.of(load, conditions, featureLevel)));
             portions = List.of(Portion.EMPTY);
         } else {
             largeLoad.ifPresent(large -> large.overtakenBy(load.keys()));

@@ -49,10 +49,13 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
         List<Long> built =
                 built(journal).map(current -> current.migration().id()).toList();
         Set<StoreId> below = Downstream.of(progress.tables(), journal.possibleDataflows());
+        List<StoreId> liveOutputs = featureLevel >= 5
+                ? journal.live().dataflow().outputs().stream().map(Store::id).toList()
+                : List.of();
         var all = new ArrayList<Twin>();
         for (Store store : completeStores(journal, built)) {
-            // An output needs none: it is not stamped until the load has ended.
-            if (below.contains(store.id()) && !(store instanceof Store.Output)) {
+            // An output without one is not stamped until the load has ended.
+            if (below.contains(store.id()) && (!(store instanceof Store.Output) || liveOutputs.contains(store.id()))) {
                 all.add(new Twin(store.id(), new StoreId(firstNumber + all.size()), accumulatorsOf(store)));
             }
         }
@@ -145,18 +148,18 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
         return switch (store) {
             case Store.Table table ->
                 new Store.Table(id, table.keyColumns(), table.missingValues(), Optional.of(table.id()));
-            case Store.Derived derived ->
-                Stores.like(
-                        derived,
-                        id,
-                        derived.inputs().stream()
-                                .map(input -> new StoreInput(
-                                        input.flow().over(source -> ids.getOrDefault(source, source)),
-                                        input.accumulators(),
-                                        OptionalInt.empty()))
-                                .toList(),
-                        Optional.of(derived.id()));
+            case Store.Output output -> output.twin(id, inputsOver(output, ids));
+            case Store.Derived derived -> Stores.like(derived, id, inputsOver(derived, ids), Optional.of(derived.id()));
         };
+    }
+
+    private static List<StoreInput> inputsOver(Store.Derived store, Map<StoreId, StoreId> ids) {
+        return store.inputs().stream()
+                .map(input -> new StoreInput(
+                        input.flow().over(source -> ids.getOrDefault(source, source)),
+                        input.accumulators(),
+                        OptionalInt.empty()))
+                .toList();
     }
 
     private static Stream<RunningMigration> built(Journal journal) {

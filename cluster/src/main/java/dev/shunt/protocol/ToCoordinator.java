@@ -193,8 +193,15 @@ public interface ToCoordinator {
     /** {@code turnOf} is the gateway, if it wants its turn at the one key first. */
     record FindRows(HashedKeys keys, Optional<Long> turnOf) {}
 
-    /** {@code changes} are those after the frontier. They are absent if a load may have more, or if they are large. */
-    record PendingChanges(Frontier frontier, Optional<ChangeBlock> changes, CommitPoint upTo) {}
+    /**
+     * @param changes those after the frontier. They are absent if a load may have more, or if they are large
+     * @param locked present if that is the large load, which no snapshot shows until it has ended
+     */
+    record PendingChanges(
+            Frontier frontier,
+            Optional<ChangeBlock> changes,
+            CommitPoint upTo,
+            @Since(5) Optional<Boolean> locked) {}
 
     /** A gateway's turn at the key with this hash. */
     record Turn(long gateway, long hash) {}
@@ -204,10 +211,16 @@ public interface ToCoordinator {
      * @param writes the changes after it in order, without the rows' contents, and the files that may hold more
      * @param upTo no commit up to this point is missing from the two, but for a large load that has twins
      * @param tables for each that was asked for, where the frontier has the rows: in the table itself, or in its twin
-     * @param locked the hashes of those of the keys that such a load may write
+     * @param locked the hashes of those of the keys that such a load may write, but for the next
+     * @param loaded the hashes of those to which it gives a row, unless a later write has deleted that
      */
     record Pending(
-            Optional<Frontier> frontier, List<Portion> writes, CommitPoint upTo, List<StoreId> tables, long[] locked) {}
+            Optional<Frontier> frontier,
+            List<Portion> writes,
+            CommitPoint upTo,
+            List<StoreId> tables,
+            long[] locked,
+            @Since(5) Optional<long[]> loaded) {}
 
     /** {@code again} if an earlier coordinator has granted them. */
     record Locks(WritePart.Id holder, KeysWritten keys, boolean again) {}

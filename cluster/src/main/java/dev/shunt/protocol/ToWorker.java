@@ -144,6 +144,7 @@ public interface ToWorker {
      * @param interruptedIn the stores in which a fault last cut an epoch short, if nothing has been published since
      * @param cold whether this process has neither led a shard nor warmed up
      * @param wallMillis this node's time of day, if the probe told the coordinator's clock
+     * @param lockHolders the open transactions that have asked for locks
      */
     record Report(
             long incarnation,
@@ -164,7 +165,8 @@ public interface ToWorker {
             ReadableShards readable,
             boolean stopping,
             boolean cold,
-            @Since(Lease.LEVEL) Optional<Long> wallMillis) {}
+            @Since(Lease.LEVEL) Optional<Long> wallMillis,
+            @Since(5) Optional<List<Long>> lockHolders) {}
 
     /** Those of which a node has the latest epoch. */
     record ReadableShards(long generation, SortedSet<ShardId> shards) {}

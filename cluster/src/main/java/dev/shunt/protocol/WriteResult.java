@@ -20,6 +20,8 @@ public sealed interface WriteResult {
         BEHIND,
         DISK_FULL,
         @Since(Lease.LEVEL)
-        LAPSED
+        LAPSED,
+        @Since(5)
+        LOCKED
     }
 }

@@ -34,6 +34,11 @@ public final class Worker {
         Retention retention();
 
         List<Long> openLoads();
+
+        /** Empty below feature level 5. */
+        default Optional<List<Long>> lockHolders() {
+            return Optional.empty();
+        }
     }
 
     /** {@code compute} runs the shards; {@code scans} must not make a short scan wait for a long one. */
@@ -192,7 +197,8 @@ public final class Worker {
                 new ToWorker.ReadableShards(probe.latest().generation(), epochs.shardsOf(probe.latest())),
                 stop.isPresent(),
                 !coldStart.isOver(),
-                probe.clockNanos().map(_ -> threads.loop().wallMillis()));
+                probe.clockNanos().map(_ -> threads.loop().wallMillis()),
+                readers.lockHolders());
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

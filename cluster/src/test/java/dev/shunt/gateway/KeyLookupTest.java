@@ -72,7 +72,8 @@ class KeyLookupTest implements CallsOnly {
                         List.of(),
                         CommitPoint.START,
                         List.of(TABLE.id()),
-                        new long[0]);
+                        new long[0],
+                        Optional.empty());
         return CompletableFuture.completedFuture(endpoint.reply().cast(reply));
     }
 }

@@ -14,8 +14,12 @@ import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
+import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -91,9 +95,80 @@ class LoadLocksTest {
         assertCommitted(send(between));
     }
 
+    @Test
+    void aBlindWriteGoesOnAndItsLastVersionIsAppliedAgainAfterTheLoad() throws IOException {
+        reachLevelFive();
+        commitLoad(Optional.empty());
+        assertCommitted(send(insertion(10, 1)));
+        assertCommitted(send(insertion(20, 2)));
+        restart();
+        assertCommitted(send(insertion(10, 3)));
+        assertCommitted(send(insertion(21, 4)));
+        assertThat(send(part(read(20, ledger.committed()), 20))).isEqualTo(BEHIND);
+
+        assertThat(rowsAppliedAgain()).containsExactly(3, 2);
+    }
+
+    @Test
+    void oneIsNotAppliedAgainOverALaterWriteThatWasCleared() {
+        reachLevelFive();
+        commitLoad(Optional.empty());
+        assertCommitted(send(insertion(14, 1)));
+        assertCommitted(send(insertion(15, 2)));
+        WritePart small = insertion(14, 3);
+        assertCommitted(send(small, new Step.Cleared(small.transaction(), LOAD)));
+        apply(new Step.OpenLoad(LOAD + 1));
+        WritePart load = part(
+                block(),
+                Optional.empty(),
+                Optional.of(new LoadManifest(LOAD + 1, KeysWritten.of(block(15)), List.of(List.of()))));
+        assertCommitted(send(load, new Step.Cleared(load.transaction(), LOAD)));
+
+        assertThat(rowsAppliedAgain()).isEmpty();
+    }
+
+    @Test
+    void aReservationLetsBlindWritesGoOnButNoDeletions() {
+        reachLevelFive();
+        apply(new Step.OpenLoad(LOAD));
+        apply(new Step.ReserveLoad(LOAD, KeysWritten.of(block(5, 20)).bounds()));
+        assertCommitted(send(insertion(5, 1)));
+        assertCommitted(send(insertion(10, 2)));
+        assertThat(send(part(KeysRead.NONE, 15))).isEqualTo(BEHIND);
+        commitLoad(Optional.empty());
+        assertCommitted(send(insertion(5, 3)));
+
+        assertThat(rowsAppliedAgain()).containsExactly(2);
+    }
+
+    private void reachLevelFive() {
+        var shape = new ClusterShape(List.of(new Peer(new NodeId(0), "host", "address", 1)), 1);
+        apply(new Step.Reshape(shape));
+        apply(new Step.Reshape(shape.atFeatureLevel(5)));
+    }
+
+    private WritePart insertion(int key, int row) {
+        var block = new ChangeBlock.Builder();
+        block.add(new RowChange(TABLE, new byte[] {(byte) key}, new byte[] {(byte) row}));
+        return part(block.build(), Optional.empty(), Optional.empty());
+    }
+
+    /** Ends the load, and gives what follows its one file. */
+    private List<Integer> rowsAppliedAgain() {
+        CommitPoint before = ledger.committed();
+        apply(new Step.AdvanceLoad(Long.MAX_VALUE));
+        assertThat(ledger.hasLargeLoad()).isFalse();
+        return ledger.portionsAfter(before).orElseThrow().stream()
+                .dropWhile(portion -> portion.files().isEmpty())
+                .map(Portion::changes)
+                .<RowChange>mapMulti(ChangeBlock::forEach)
+                .map(change -> (int) change.row()[0])
+                .toList();
+    }
+
     private void commitLoad(Optional<SourceOffset> offset) {
         apply(new Step.OpenLoad(LOAD));
-        var file = new LoadFile(new LoadFile.Name(LOAD, 0), 200, 1, 0, List.of(), List.of());
+        var file = new LoadFile(new LoadFile.Name(LOAD, 0), 200, 1, 0, List.of(), List.of(new NodeId(0)));
         var keys = new KeysWritten(KeysWritten.of(block(10, 20)).bounds(), Optional.empty());
         assertCommitted(send(part(block(), offset, Optional.of(new LoadManifest(LOAD, keys, List.of(List.of(file)))))));
     }

@@ -18,7 +18,6 @@ import dev.shunt.simulation.client.Subscriber;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Put;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -27,7 +26,6 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other clients, while a large load of orders takes a minute of virtual time. */
 class BesideALoadTest {
@@ -45,7 +43,6 @@ class BesideALoadTest {
     private final Client client = cluster.member(coordinator).client();
 
     @Test
-    @ExpectedToFail(value = "No changelog moves until a large load has ended", withExceptions = BrokenPromise.class)
     void aSubscriberGetsAWriteThatReadsShow() {
         Client.Reading basis = beginTheLoad();
         var written = (Database.Outcome.Committed) rehearsal.await(

@@ -514,7 +514,7 @@ class CostlyLoadTest {
 
     /** Its first rows are in a checkpoint by then, and the coordinator that committed it is gone. */
     @Test
-    void aWriteOfAKeyOfTheLoadIsNeverSeenBeforeItAndWins() {
+    void aWriteOfAKeyOfTheLoadWinsAfterARestartOfAll() {
         CommitPoint load = costlyLoad(ALWAYS_LARGE_ROWS + 100);
         world.runUntil(
                 "a checkpoint",
@@ -538,7 +538,7 @@ class CostlyLoadTest {
     /** If it counted a row as the load leaves it, its connection could then read that row as it was before. */
     @Test
     void aDeleteLooksInTheTwinAndLearnsWhichKeysAreLocked() {
-        costlyLoadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
+        costlyReloadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
         world.runFor(ofSeconds(3));
         Store.Table orders = basis.catalog().tables().get("orders").store();
         LongFunction<ToCoordinator.Pending> lookUp = id -> awaitInTime(client().gateway()
@@ -556,7 +556,7 @@ class CostlyLoadTest {
     /** Otherwise clients that load the same rows again and again would keep it waiting for ever. */
     @Test
     void aDeleteThatWaitedForARowOfALoadGoesBeforeTheNextLoad() {
-        CommitPoint first = costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        CommitPoint first = costlyReloadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
         CompletableFuture<Outcome> next = client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100));
         Store.Table orders = basis.catalog().tables().get("orders").store();
         byte[] key = EngineRig.delete(orders, (long) FIRST_KEY).key();
@@ -605,9 +605,9 @@ class CostlyLoadTest {
     /** Its first try meets a conflict, and it can read the row again only once the load has been computed. */
     @Test
     void aWriterThatWaitedForALoadHasTimeToRunAgainBeforeTheNext() {
-        CommitPoint first = costlyLoad(ALWAYS_LARGE_ROWS + 100);
-        CompletableFuture<Outcome> next = client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100));
-        List<Put> row = List.of(put("orders", FIRST_KEY, 1, 77, 1));
+        CommitPoint first = costlyReloadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
+        CompletableFuture<Outcome> next = client().reload(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100));
+        List<Put> row = List.of(put("orders", FIRST_KEY));
         await(client().write(basis, row));
         awaitReadable(first);
 
@@ -641,7 +641,6 @@ class CostlyLoadTest {
     }
 
     @Test
-    @ExpectedToFail("P10: a write of a row that a large load writes too waits until the load has ended")
     void aWriteOfAKeyOfTheLoadIsTakenWithinTenSeconds() {
         costlyLoad(ALWAYS_LARGE_ROWS + 100);
 
@@ -649,6 +648,35 @@ class CostlyLoadTest {
         world.runFor(Rehearsal.FRESHNESS);
 
         assertThat(write).isDone();
+    }
+
+    /** The audits check every read, and that the last has each write over the load. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsRowsAreWrittenAndDeletedInTimeUntilItsEnd(boolean crashes) {
+        CommitPoint load = costlyLoadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
+        Store.Table orders = basis.catalog().tables().get("orders").store();
+        for (int step = 0; !cluster.state().published().point().covers(load); step++) {
+            if (crashes && step % 5 == 4 && step < 15) {
+                cluster.nodes().forEach(cluster::crash);
+                cluster.nodes().forEach(cluster::revive);
+                world.runFor(Rehearsal.FRESHNESS);
+            }
+            int key = FIRST_KEY + world.between(0, 8) * 751;
+            byte[] encoded = EngineRig.delete(orders, (long) key).key();
+            Duration deadline = world.now().plus(Rehearsal.FRESHNESS);
+            while (await(client().gateway().pending(orders.id(), encoded)).locked().length > 0) {
+                assertThat(world.now()).as("the wait for a count").isLessThan(deadline);
+                world.runFor(ofMillis(50));
+            }
+            awaitInTime(client().write(
+                            basis,
+                            List.of(step % 3 == 2 ? put("orders", key) : put("orders", key, 1, 1 + step % 99, 1))));
+            await(client().readLatest(true, Duration.ZERO, _ -> true));
+        }
+        await(client().read(true, Duration.ZERO, _ -> true));
+
+        assertThat(world.counts()).containsKeys("read: of twins", "write: over a row of a large load");
     }
 
     @Test
@@ -809,11 +837,18 @@ class CostlyLoadTest {
 
     private CommitPoint costlyLoadOfEvenKeys(int rows) {
         chargeForRows();
-        return pointOf(client().load(
-                        basis,
-                        orders(FIRST_KEY, 2 * rows).stream()
-                                .filter(order -> order.id() % 2 == 0)
-                                .toList()));
+        return pointOf(client().load(basis, evenOrders(rows)));
+    }
+
+    private CommitPoint costlyReloadOfEvenKeys(int rows) {
+        chargeForRows();
+        return pointOf(client().reload(basis, evenOrders(rows)));
+    }
+
+    private List<Put> evenOrders(int rows) {
+        return orders(FIRST_KEY, 2 * rows).stream()
+                .filter(order -> order.id() % 2 == 0)
+                .toList();
     }
 
     private <T> T awaitInTime(CompletableFuture<T> future) {

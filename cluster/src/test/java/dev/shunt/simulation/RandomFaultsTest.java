@@ -44,7 +44,7 @@ class RandomFaultsTest {
     }
 
     @Test
-    void writesOfTheKeysOfALongCopyWaitAndWinThroughAStorm() {
+    void writesOfTheKeysOfALongCopyWinThroughAStorm() {
         storm(Math.ceilDiv(SEEDS, 20), RandomRun::withLongCopies);
     }
 
@@ -66,6 +66,11 @@ class RandomFaultsTest {
     @Test
     void everyPromiseHoldsWhileHeavyWritesOutpaceMigrations() {
         storm(Math.ceilDiv(SEEDS, 30), RandomRun::withOutpacedMigrations);
+    }
+
+    @Test
+    void subscribersGetEveryWriteButALongLoadThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 20), RandomRun::withSubscribersAndLongCopies);
     }
 
     @Test

@@ -98,18 +98,22 @@ final class RandomRun {
         var run = new RandomRun(world, setup, seed % 2 == 0, seed % 3 == 0, writesAreLoads);
         moreLoads.accept(run.cluster.traffic);
         run.team = seed % 4 == 0;
-        Duration rowCost = ofMillis(world.between(100, 700));
-        run.cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
-                        && !run.ending
-                        && epoch.writes().stream().anyMatch(portion -> portion.filedRows() > 0)
-                ? rowCost
-                : Duration.ZERO);
+        run.slowLoadsDown();
         if (heavy) {
             run.runWithHeavyWrites();
         } else {
             run.run();
         }
         return world;
+    }
+
+    private void slowLoadsDown() {
+        Duration rowCost = ofMillis(world.between(100, 700));
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
+                        && !ending
+                        && epoch.writes().stream().anyMatch(portion -> portion.filedRows() > 0)
+                ? rowCost
+                : Duration.ZERO);
     }
 
     private static Setup withTinyLoads(World world, Setup drawn) {
@@ -169,6 +173,20 @@ final class RandomRun {
         boolean loads = seed % 5 < 2;
         var run =
                 new RandomRun(world, loads ? withTinyLoads(world, drawn) : drawn, seed % 2 == 0, seed % 3 == 0, loads);
+        return withSubscribers(run, seed);
+    }
+
+    static World withSubscribersAndLongCopies(long seed) {
+        var world = new World(seed);
+        var run = new RandomRun(
+                world, withTinyLoads(world, Setup.draw(world)), seed % 2 == 0, seed % 3 == 0, seed % 5 == 0);
+        run.cluster.traffic.alsoCopy();
+        run.slowLoadsDown();
+        return withSubscribers(run, seed);
+    }
+
+    private static World withSubscribers(RandomRun run, long seed) {
+        World world = run.world;
         run.first = Definition.WITH_CHANGELOGS;
         run.team = seed % 11 < 3;
         run.keepFollowing();

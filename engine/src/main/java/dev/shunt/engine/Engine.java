@@ -2,6 +2,7 @@ package dev.shunt.engine;
 
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
@@ -176,10 +177,15 @@ public final class Engine {
     public void stamp(ShardId shard, Stamp stamp) {
         ShardState state = states.get(shard);
         try (WorkContext work = pool.child("a changelog", Long.MAX_VALUE)) {
-            stamp.outputs()
-                    .forEach(id -> new ShardChangelog(
-                                    state, (Store.Output) program.node(id).store())
-                            .stamp(stamp, state, work));
+            for (StoreId id : stamp.outputs()) {
+                var output = (Store.Output) program.node(id).store();
+                output.twinOf()
+                        .ifPresentOrElse(
+                                origin -> new ShardChangelog(state, (Store.Output)
+                                                program.node(origin).store())
+                                        .stampFrom(id, stamp, state, work),
+                                () -> new ShardChangelog(state, output).stamp(stamp, state, work));
+            }
         }
     }
 

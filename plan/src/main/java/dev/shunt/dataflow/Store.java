@@ -6,6 +6,7 @@ import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -216,6 +217,7 @@ public sealed interface Store {
      *
      * @param predecessor the output that it replaces. Until the swap it holds only the difference from that one. A shard that has
      *     both, and is given a dataflow without that one, moves its rows and its changelog here
+     * @param twinOf present during a large load, in a store that starts empty and gathers that output's changes by all other writes
      */
     record Output(
             StoreId id,
@@ -223,8 +225,19 @@ public sealed interface Store {
             List<Field> fields,
             long keptMillis,
             Optional<StoreId> predecessor,
-            List<StoreInput> inputs)
+            List<StoreInput> inputs,
+            @Since(5) Optional<StoreId> twinOf)
             implements Derived {
+        public Output(
+                StoreId id,
+                String view,
+                List<Field> fields,
+                long keptMillis,
+                Optional<StoreId> predecessor,
+                List<StoreInput> inputs) {
+            this(id, view, fields, keptMillis, predecessor, inputs, Optional.empty());
+        }
+
         @Override
         public List<Integer> keyColumns() {
             return leading(fields.size());
@@ -241,7 +254,11 @@ public sealed interface Store {
         }
 
         public Output with(StoreId otherId, List<StoreInput> otherInputs) {
-            return new Output(otherId, view, fields, keptMillis, predecessor, otherInputs);
+            return new Output(otherId, view, fields, keptMillis, predecessor, otherInputs, twinOf);
+        }
+
+        public Output twin(StoreId twinId, List<StoreInput> inputsOverTwins) {
+            return new Output(twinId, view, fields, keptMillis, Optional.empty(), inputsOverTwins, Optional.of(id));
         }
     }
 

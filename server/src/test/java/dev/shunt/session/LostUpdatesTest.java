@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
+import dev.shunt.database.Write;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.testing.Postgres;
 import java.io.StringReader;
@@ -81,6 +82,20 @@ class LostUpdatesTest {
             execute(first, "COMMIT");
         }
         assertThat(Postgres.query(second, "SELECT qty FROM item WHERE id = 7")).containsExactly(List.of("5"));
+    }
+
+    @Test
+    void anInsertThatEndsABatchIsNotRunAgainWithoutTheUpdateBeforeIt() throws SQLException {
+        FakeDatabase database = rig.database();
+        execute(second, "INSERT INTO item (id, qty) VALUES (7, 5)");
+        Write rival = database.lastWrite();
+        execute(second, "DELETE FROM item WHERE id = 7");
+        database.beforeCommit(() -> {
+            database.beforeCommit(() -> {});
+            var _ = database.commit(rival);
+        });
+
+        assertConflict("UPDATE item SET qty = qty + 1 WHERE id = 7; INSERT INTO item (id, qty) VALUES (7, 1)");
     }
 
     @Test

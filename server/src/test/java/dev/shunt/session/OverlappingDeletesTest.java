@@ -20,7 +20,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A DELETE by key that commits has removed as many rows as it said. */
 class OverlappingDeletesTest {
@@ -62,20 +61,6 @@ class OverlappingDeletesTest {
 
         assertThat(outcome(one, "COMMIT")).isEqualTo("40001");
         assertThat(ids()).isEqualTo("1;2");
-    }
-
-    /** The rig grants a lock at once, as the coordinator does after five seconds or in a deadlock. PostgreSQL would wait, and count none. */
-    @Test
-    @ExpectedToFail(
-            value =
-                    "P23: a blind transaction fails with 40001 if another has taken its lock and deleted a row that it counted",
-            withExceptions = SQLException.class)
-    void aBlindTransactionCommitsThoughAnotherDeletesARowThatItCounted() throws SQLException {
-        execute(one, "BEGIN");
-        int counted = delete(one, "1") + delete(two, "1");
-
-        execute(one, "COMMIT");
-        assertThat(counted).isOne();
     }
 
     @Test

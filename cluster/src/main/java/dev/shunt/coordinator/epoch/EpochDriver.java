@@ -218,7 +218,9 @@ final class EpochDriver {
 
     private void stampOrCut() {
         Optional<Ledger.Work> idle = stamper.hasStampToGive() && !unsent
-                ? workOfUpTo(0).filter(work -> stage.equals(Optional.of(Stage.of(work.journal(), work.setAside()))))
+                ? workOfUpTo(0)
+                        .filter(work -> stage.equals(Optional.of(Stage.of(work.journal(), work.setAside())))
+                                && twins.equals(work.twins()))
                 : Optional.empty();
         if (idle.isPresent()) {
             run(idle.get(), BuildOrder.NONE, true, Optional.of(stamper.take(epoch.generation())));

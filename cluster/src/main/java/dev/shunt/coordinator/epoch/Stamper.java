@@ -8,6 +8,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.ledger.Ledger;
+import dev.shunt.ledger.Twins;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.ToWorker;
@@ -37,7 +38,7 @@ final class Stamper {
     /** Those that have not been written since their last stamp. */
     private final Set<StoreId> unchanged = new HashSet<>();
 
-    /** Those that equalled their views after the last epoch. */
+    /** Those that equalled their views after the last epoch. During a large load, a twin stands for its output. */
     private List<StoreId> whole = List.of();
 
     /** The grantees of each output after the last epoch. */
@@ -69,15 +70,20 @@ final class Stamper {
             return;
         }
         var behind = new HashSet<StoreId>();
+        Map<StoreId, StoreId> twins = work.twins().map(Twins::byOrigin).orElse(Map.of());
         work.writes().load().ifPresent(load -> behind.addAll(Downstream.of(load.tables(), List.of(live.dataflow()))));
+        behind.removeAll(twins.keySet());
         work.setAside().all().forEach(group -> behind.addAll(group.stores()));
-        failures.forEach(failure -> behind.add(failure.check()));
+        work.twins()
+                .map(some -> some.asRead(failures))
+                .orElse(failures)
+                .forEach(failure -> behind.add(failure.check()));
         List<String> frozen = work.journal().freeze().map(Freeze::views).orElse(List.of());
         whole = outputs.stream()
                 .filter(output -> !behind.contains(output.id()) && !frozen.contains(output.view()))
                 .filter(output ->
                         live.catalog().relations().get(output.view()).stores().noneMatch(behind::contains))
-                .map(Store::id)
+                .map(output -> twins.getOrDefault(output.id(), output.id()))
                 .toList();
     }
 

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.loop.Futures;
 import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysWritten;
@@ -10,7 +11,10 @@ import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -31,6 +35,9 @@ public final class DeleteLocks {
         this.term = term;
         this.writes = writes;
         table = new LockTable(term.loop()::now);
+        table.learnOpenTransactions(holder -> roster.reports().values().stream()
+                .filter(report -> report.incarnation() == holder.gateway())
+                .anyMatch(report -> report.lockHolders().orElse(List.of()).contains(holder.sequence())));
     }
 
     public CompletableFuture<Void> lock(ToCoordinator.Locks request) {
@@ -66,8 +73,7 @@ public final class DeleteLocks {
                 .orElseGet(() -> CompletableFuture.completedFuture(null));
         return locked.handle((_, failure) -> failure == null
                         ? writes.submit(part, isLeased)
-                        : CompletableFuture.<WriteResult>completedFuture(
-                                new WriteResult.NotTaken(WriteResult.Reason.NOT_COORDINATOR)))
+                        : CompletableFuture.<WriteResult>completedFuture(new WriteResult.NotTaken(reasonOf(failure))))
                 .thenCompose(result -> result)
                 .whenCompleteAsync(
                         (result, _) -> {
@@ -76,6 +82,12 @@ public final class DeleteLocks {
                             }
                         },
                         term.loop());
+    }
+
+    private static WriteResult.Reason reasonOf(Throwable failure) {
+        return Futures.cause(failure) instanceof SqlException refusal && refusal.state() == SqlState.LOCK_NOT_AVAILABLE
+                ? WriteResult.Reason.LOCKED
+                : WriteResult.Reason.NOT_COORDINATOR;
     }
 
     /** A reservation holds back the commit of whoever has counted a row within its bounds, so it lets those end first. */

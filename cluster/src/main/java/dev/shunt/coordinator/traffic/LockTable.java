@@ -3,26 +3,38 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.WritePart;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 
 /**
  * Makes whoever would delete a row wait for the transaction that has counted it, so that neither has to fail. No answer
- * depends on it, as the ledger checks each count. So it is not logged, and can give a lock away.
+ * depends on it, as the ledger checks each count. So it is not logged, and can give a lock away: in a deadlock, or if its holder's
+ * node does not say that the transaction is still open. A range is neither held nor waited for without limit, as it may have
+ * nothing in common with the other's keys.
  */
 final class LockTable {
-    /** A DELETE must answer within ten seconds, whatever another client does. After this it takes the lock from its holder. */
+    /** Whoever waits for an open transaction is then told to ask again, so that it can be cancelled and can tell a lost coordinator. */
+    static final Duration ASK_AGAIN_AFTER = Duration.ofSeconds(1);
+
+    /** After this a request takes the lock from any other holder. */
     static final Duration LONGEST_WAIT = Duration.ofSeconds(7);
 
     /** For a holder that has locked nothing since the wait began. It is shorter, so that several who wait still take turns. */
@@ -99,23 +111,38 @@ final class LockTable {
             WritePart.Id holder,
             Keys keys,
             Duration since,
+            Duration firstCame,
             Set<WritePart.Id> deadlocked,
             CompletableFuture<Void> granted) {}
+
+    private record Place(Duration firstCame, Duration leftAt) {}
 
     private final Supplier<Duration> clock;
     private final Duration createdAt;
     private final Map<WritePart.Id, Held> held = new LinkedHashMap<>();
     private final List<Request> waiting = new ArrayList<>();
 
+    /** Of those who have been told to ask again. */
+    private final Map<WritePart.Id, Place> places = new HashMap<>();
+
+    private Predicate<WritePart.Id> isOpen = _ -> false;
+
     LockTable(Supplier<Duration> clock) {
         this.clock = clock;
         createdAt = clock.get();
     }
 
+    /** Fails with {@code LOCK_NOT_AVAILABLE} if the request is to be sent again. It then keeps its place. */
     CompletableFuture<Void> lock(WritePart.Id holder, KeysWritten keys) {
-        var request = new Request(holder, Keys.of(keys), clock.get(), waitingFor(holder), new CompletableFuture<>());
-        if (mustWait(request, waiting)) {
-            waiting.add(request);
+        Duration now = clock.get();
+        Duration firstCame =
+                Optional.ofNullable(places.remove(holder)).map(Place::firstCame).orElse(now);
+        var request = new Request(holder, Keys.of(keys), now, firstCame, waitingFor(holder), new CompletableFuture<>());
+        int place = (int) waiting.stream()
+                .takeWhile(other -> other.firstCame.compareTo(firstCame) <= 0)
+                .count();
+        if (mustWait(request, waiting.subList(0, place))) {
+            waiting.add(place, request);
         } else {
             takeFromOthers(request);
             grant(request);
@@ -125,12 +152,15 @@ final class LockTable {
 
     /** For those that an earlier coordinator granted. */
     CompletableFuture<Void> restore(WritePart.Id holder, KeysWritten keys) {
-        var request = new Request(holder, Keys.of(keys), clock.get(), Set.of(), new CompletableFuture<>());
+        var request = new Request(holder, Keys.of(keys), clock.get(), clock.get(), Set.of(), new CompletableFuture<>());
         grant(request);
         return request.granted;
     }
 
     void unlock(WritePart.Id holder, long[] hashes) {
+        // A statement that was cancelled while it waited must not get them later, if its transaction goes on.
+        withdraw(request ->
+                request.holder.equals(holder) && LongStream.of(hashes).anyMatch(request.keys.hashes::contains));
         if (held.containsKey(holder)) {
             for (long hash : hashes) {
                 held.get(holder).keys.hashes.remove(hash);
@@ -139,16 +169,23 @@ final class LockTable {
         }
     }
 
-    /** A request that still waits is answered too, without its locks. */
     void unlockAll(WritePart.Id holder) {
-        List<Request> withdrawn = waiting.stream()
-                .filter(request -> request.holder.equals(holder))
-                .toList();
-        if (held.remove(holder) != null || !withdrawn.isEmpty()) {
-            waiting.removeAll(withdrawn);
-            withdrawn.forEach(request -> request.granted.complete(null));
+        boolean waited = withdraw(request -> request.holder.equals(holder));
+        if (held.remove(holder) != null || waited) {
             review();
         }
+    }
+
+    /** They are answered, without their locks. */
+    private boolean withdraw(Predicate<Request> unwanted) {
+        List<Request> withdrawn = waiting.stream().filter(unwanted).toList();
+        waiting.removeAll(withdrawn);
+        withdrawn.forEach(request -> request.granted.complete(null));
+        return !withdrawn.isEmpty();
+    }
+
+    void learnOpenTransactions(Predicate<WritePart.Id> open) {
+        isOpen = open;
     }
 
     /** The transactions of a node that has died never end, and each of their keys would hold somebody up. */
@@ -161,9 +198,16 @@ final class LockTable {
     void review() {
         Duration now = clock.get();
         held.values().removeIf(locks -> now.minus(locks.at).compareTo(LONGEST_IDLE) > 0);
+        places.values().removeIf(place -> now.minus(place.leftAt).compareTo(LONGEST_WAIT) > 0);
         for (int place = 0; place < waiting.size(); ) {
             Request next = waiting.get(place);
-            if (now.minus(next.since).compareTo(LONGEST_WAIT) < 0 && mustWait(next, waiting.subList(0, place))) {
+            Duration waited = now.minus(next.since);
+            if (waited.compareTo(ASK_AGAIN_AFTER) >= 0 && waitsForAnOpenTransaction(next)) {
+                waiting.remove(place);
+                places.put(next.holder, new Place(next.firstCame, now));
+                next.granted.completeExceptionally(
+                        new SqlException(SqlState.LOCK_NOT_AVAILABLE, "an open transaction has deleted the same row"));
+            } else if (waited.compareTo(LONGEST_WAIT) < 0 && mustWait(next, waiting.subList(0, place))) {
                 place++;
             } else {
                 waiting.remove(place);
@@ -179,19 +223,34 @@ final class LockTable {
         refused.forEach(request -> request.granted.completeExceptionally(why));
     }
 
-    /** One that holds locks does not queue, as those ahead of it may be waiting for it. */
+    private boolean waitsForAnOpenTransaction(Request request) {
+        return rivalsOf(request)
+                .anyMatch(other ->
+                        Keys.share(other.getValue().keys.hashes, request.keys.hashes) && isOpen.test(other.getKey()));
+    }
+
+    private Stream<Map.Entry<WritePart.Id, Held>> rivalsOf(Request request) {
+        return held.entrySet().stream()
+                .filter(other -> !other.getKey().equals(request.holder)
+                        && !request.deadlocked.contains(other.getKey())
+                        && other.getValue().keys.meets(request.keys));
+    }
+
+    /**
+     * One that holds locks does not queue, as those ahead of it may be waiting for it. Nobody queues behind one that has had to ask
+     * again, which may go on for minutes.
+     */
     private boolean mustWait(Request request, List<Request> ahead) {
         if (clock.get().minus(createdAt).compareTo(GRACE) < 0) {
             return true;
         }
         boolean patient = clock.get().minus(request.since).compareTo(WAIT_FOR_IDLE) < 0;
-        return held.entrySet().stream()
-                        .filter(other -> patient || other.getValue().at.compareTo(request.since) > 0)
-                        .anyMatch(other -> !other.getKey().equals(request.holder)
-                                && !request.deadlocked.contains(other.getKey())
-                                && other.getValue().keys.meets(request.keys))
+        return rivalsOf(request)
+                        .anyMatch(other -> patient || other.getValue().at.compareTo(request.since) > 0)
                 || (!held.containsKey(request.holder)
-                        && ahead.stream().anyMatch(other -> other.keys.meets(request.keys)));
+                        && ahead.stream()
+                                .anyMatch(other ->
+                                        other.since.equals(other.firstCame) && other.keys.meets(request.keys)));
     }
 
     /** Those who hold locks and cannot go on before this one does, directly or through each other. */

@@ -35,6 +35,8 @@ public final class LockedKeys {
 
     private Optional<LoadLocks> locks = Optional.empty();
     private Optional<CompletableFuture<KeyHashes>> keys = Optional.empty();
+    private boolean known;
+
     /** Present if somebody has waited for a large load's keys: when that load was last seen unfinished. */
     private Optional<Duration> turnFrom = Optional.empty();
 
@@ -78,6 +80,11 @@ public final class LockedKeys {
         if (contested.filter(hashes -> areFree(hashes, held)).isPresent()) {
             return Optional.of(List.of(new Step.Cleared(part.transaction(), held.load())));
         }
+        // The other half of the room is for the writers of other keys.
+        if (held.mayBeOverwrittenBy(blocks.get(), part.commitIf().orElseThrow())
+                && term.ledger().overwrittenBytes() < term.limits().backlogBytes() / 2) {
+            return Optional.of(List.of());
+        }
         waiting.add(part.transaction());
         turnFrom = Optional.of(term.loop().now());
         return Optional.empty();
@@ -102,33 +109,45 @@ public final class LockedKeys {
         return locked;
     }
 
+    /** Whether the keys have been read, so that {@link #among} gives no others. */
+    boolean areKnown() {
+        return known;
+    }
+
     void forget() {
         keys.ifPresent(reading -> {
             reading.cancel(false);
             var _ = reading.thenAccept(KeyHashes::close);
         });
         keys = Optional.empty();
+        known = false;
         waiting.clear();
     }
 
     private boolean areFree(long[] hashes, LoadLocks held) {
         CompletableFuture<KeyHashes> locked = keys.orElseGet(() -> read(held));
-        return locked.state() == CompletableFuture.State.SUCCESS
-                && Arrays.stream(hashes).noneMatch(locked.resultNow()::contains);
+        return known && Arrays.stream(hashes).noneMatch(locked.resultNow()::contains);
     }
 
     private CompletableFuture<KeyHashes> read(LoadLocks held) {
         CompletableFuture<KeyHashes> reading =
                 term.keyReader().read(held.rows().orElseThrow(), roster.files()::locate, List.copyOf(roster.usable()));
         keys = Optional.of(reading);
-        term.await(reading, _ -> waiting.clear(), failure -> {
-            if (!reading.isCancelled()) {
-                LOG.warn("cannot read the keys of load {}: {}", held.load(), failure.toString());
-                term.loop()
-                        .schedule(
-                                RETRY_DELAY, () -> keys.filter(reading::equals).ifPresent(_ -> forget()));
-            }
-        });
+        term.await(
+                reading,
+                _ -> {
+                    known |= keys.filter(reading::equals).isPresent();
+                    waiting.clear();
+                },
+                failure -> {
+                    if (!reading.isCancelled()) {
+                        LOG.warn("cannot read the keys of load {}: {}", held.load(), failure.toString());
+                        term.loop()
+                                .schedule(
+                                        RETRY_DELAY,
+                                        () -> keys.filter(reading::equals).ifPresent(_ -> forget()));
+                    }
+                });
         return reading;
     }
 }

@@ -168,13 +168,25 @@ public final class PendingWrites {
         Optional<Frontier> withTwins =
                 frontier.filter(found -> found.interim().map(Interim::from).equals(beforeLoad));
         var tables = new ArrayList<StoreId>();
+        var loaded = new LongArrayList();
         var contested = new LongArrayList();
         for (HashedKeys keys : request.tables()) {
             StoreId table = keys.bounds().table();
             tables.add(withTwins.map(found -> found.readFrom(table)).orElse(table));
-            contested.addElements(contested.size(), locked.among(keys.bounds(), keys.hashes()));
+            long[] ofLoad = locked.among(keys.bounds(), keys.hashes());
+            locks.filter(held -> held.letsCount(keys.bounds()) && locked.areKnown())
+                    .flatMap(held -> term.ledger().undeletedKeysOf(held.load(), ofLoad))
+                    .ifPresentOrElse(
+                            rows -> loaded.addElements(loaded.size(), rows),
+                            () -> contested.addElements(contested.size(), ofLoad));
         }
-        return new Pending(frontier, writesOf(request.tables(), locks), index.end(), tables, contested.toLongArray());
+        return new Pending(
+                frontier,
+                writesOf(request.tables(), locks),
+                index.end(),
+                tables,
+                contested.toLongArray(),
+                Optional.of(loaded.toLongArray()).filter(hashes -> hashes.length > 0));
     }
 
     /** Without the rows' contents, and without the files of the load that has the locks. */
@@ -185,7 +197,7 @@ public final class PendingWrites {
         if (!loads.isEmpty()) {
             FileCopies copies = roster.files();
             for (BacklogIndex.Placed load : loads) {
-                // A slice that is divided counts whole: nothing that comes between its parts is of its keys.
+                // A slice that is divided counts whole: a write of its keys between its parts comes again after it.
                 List<LoadFile> files = load.portion().files();
                 if (locks.filter(held ->
                                 files.stream().anyMatch(file -> file.name().load() == held.load()))
@@ -213,18 +225,21 @@ public final class PendingWrites {
         return keys.build();
     }
 
-    /** The index has no rows of loads, and twins have none of the large one's. */
-    private boolean mayBeInALoad(HashedKeys keys, Frontier frontier) {
-        return locked.among(keys.bounds(), keys.hashes()).length > 0
-                || ((frontier.interim().isPresent() || !index.loads().isEmpty())
-                        && term.ledger()
-                                .mayHaveBeenLoaded(
-                                        keys.readAt(frontier.publication().point())));
+    /** The index has no rows of loads. */
+    private boolean mayHaveBeenLoaded(HashedKeys keys, Frontier frontier) {
+        return (frontier.interim().isPresent() || !index.loads().isEmpty())
+                && term.ledger()
+                        .mayHaveBeenLoaded(keys.readAt(frontier.publication().point()));
     }
 
     private PendingChanges rows(HashedKeys keys, Frontier frontier) {
-        var unknown = new PendingChanges(frontier, Optional.empty(), index.end());
-        if (mayBeInALoad(keys, frontier)) {
+        boolean isLocked = locked.among(keys.bounds(), keys.hashes()).length > 0;
+        var unknown = new PendingChanges(
+                frontier,
+                Optional.empty(),
+                index.end(),
+                Optional.of(true).filter(_ -> isLocked && term.shape().featureLevel() >= 5));
+        if (isLocked || mayHaveBeenLoaded(keys, frontier)) {
             return unknown;
         }
         var rows = new ChangeBlock.Builder();
@@ -234,6 +249,6 @@ public final class PendingWrites {
             }
             rows.add(found.change());
         }
-        return new PendingChanges(frontier, Optional.of(rows.build()), index.end());
+        return new PendingChanges(frontier, Optional.of(rows.build()), index.end(), Optional.empty());
     }
 }

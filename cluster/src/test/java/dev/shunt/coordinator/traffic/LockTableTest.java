@@ -72,6 +72,52 @@ class LockTableTest {
     }
 
     @Test
+    void anOpenTransactionKeepsItsLockAndThoseWhoWaitKeepTheirPlaces() {
+        table.learnOpenTransactions(_ -> true);
+        var _ = lock(1, 10);
+        CompletableFuture<Void> second = lock(2, 10, 11);
+        now = now.plusMillis(1);
+        CompletableFuture<Void> third = lock(3, 10);
+        for (int round = 0; round < 3; round++) {
+            now = now.plus(LockTable.LONGEST_WAIT);
+            table.review();
+            assertThat(second).isCompletedExceptionally();
+            assertThat(third).isCompletedExceptionally();
+            third = lock(3, 10);
+            second = lock(2, 10, 11);
+        }
+
+        assertThat(lock(4, 11)).as("a key that is only waited for").isCompleted();
+        table.unlockAll(holder(4));
+        table.unlockAll(holder(1));
+        assertThat(second).isCompleted();
+        assertThat(third).isNotDone();
+    }
+
+    @Test
+    void aDeadlockOfOpenTransactionsEndsThoughOneWasAwayWhenItBegan() {
+        table.learnOpenTransactions(_ -> true);
+        var _ = lock(1, 10);
+        var _ = lock(2, 20);
+        var _ = lock(1, 20);
+        now = LockTable.ASK_AGAIN_AFTER;
+        table.review();
+
+        assertThat(lock(2, 10)).isNotDone();
+        assertThat(lock(1, 20)).isCompleted();
+    }
+
+    @Test
+    void aStatementThatWasCancelledWhileItWaitedLocksNothing() {
+        var _ = lock(1, 10);
+        var _ = lock(2, 10);
+        table.unlock(holder(2), keys(true, 10).hashes().orElseThrow());
+        table.unlockAll(holder(1));
+
+        assertThat(lock(3, 10)).isCompleted();
+    }
+
+    @Test
     void aRangeWaitsForTheKeysInItAndIsNotStarvedByLaterOnes() {
         var _ = lock(1, 15);
         CompletableFuture<Void> range = table.lock(holder(2), keys(false, 10, 20));

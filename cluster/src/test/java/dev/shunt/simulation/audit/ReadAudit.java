@@ -86,7 +86,7 @@ public final class ReadAudit {
 
     /** A subscriber's copy of a view, with how often it has each row. */
     public void copied(String view, ChangePosition position, Map<List<Integer>, Long> copy) {
-        Optional<Tables> tables = writes.at(new CommitPoint(position.point()));
+        Optional<Tables> tables = writes.asReadAt(new CommitPoint(position.point()));
         world.check(tables.isPresent(), "%s is not at the end of a transaction", position);
         Map<List<Integer>, Long> expected =
                 multiset(migrations.expected(position.version()).rows(view, tables.orElseThrow()));

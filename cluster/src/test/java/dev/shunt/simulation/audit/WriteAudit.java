@@ -31,6 +31,7 @@ public final class WriteAudit implements Observer {
     private final Map<WritePart.Id, Outcome> decided = new HashMap<>();
     private final NavigableMap<CommitPoint, Tables> tables = new TreeMap<>(Map.of(CommitPoint.START, Tables.EMPTY));
     private final NavigableMap<CommitPoint, List<Put>> putsAt = new TreeMap<>();
+    private final Map<CommitPoint, CommitPoint> beforeLoadAt = new HashMap<>();
     private CommitPoint acknowledged = CommitPoint.START;
     private final NavigableMap<CommitPoint, Duration> unpublishedSince = new TreeMap<>();
     private Duration longestUnseen = Duration.ZERO;
@@ -70,6 +71,12 @@ public final class WriteAudit implements Observer {
         return Optional.ofNullable(tables.get(point));
     }
 
+    /** The same, without a large load that is unfinished there. */
+    Optional<Tables> asReadAt(CommitPoint point) {
+        return at(point)
+                .map(all -> beforeLoadAt.containsKey(point) ? withoutLoad(beforeLoadAt.get(point), point) : all);
+    }
+
     /** All the writes up to a point, but for the large load that was committed just after {@code from}. */
     Tables withoutLoad(CommitPoint from, CommitPoint point) {
         Tables result = tables.get(from);
@@ -80,13 +87,20 @@ public final class WriteAudit implements Observer {
         return result;
     }
 
-    /** Reads of twins see the load after the writes that the log has behind it, so both orders must come to the same. */
+    /** Reads of twins see the load after the writes that the log has behind it, so none of those may have read a row of it. */
     private void publishedTwins(CommitPoint from, CommitPoint point) {
+        beforeLoadAt.put(point, from);
+        List<Put> load = putsAt.higherEntry(from).getValue();
+        Tables loadLast = withoutLoad(from, point).after(load);
+        if (!loadLast.equals(tables.get(point))) {
+            world.count("write: over a row of a large load");
+        }
         world.check(
-                withoutLoad(from, point)
-                        .after(putsAt.higherEntry(from).getValue())
-                        .equals(tables.get(point)),
-                "a write up to %s is seen before the load that it overwrites",
+                load.stream()
+                        .filter(put -> put.table().equals("counters"))
+                        .allMatch(put ->
+                                loadLast.counter(put.id()) == tables.get(point).counter(put.id())),
+                "an increment up to %s is seen before the load that it follows",
                 point);
         // The load itself is acknowledged only once it can be read.
         unpublishedSince.remove(putsAt.higherKey(from));

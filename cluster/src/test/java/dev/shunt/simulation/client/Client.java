@@ -1,6 +1,7 @@
 package dev.shunt.simulation.client;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Counts;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
@@ -11,7 +12,6 @@ import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeysRead;
-import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.WritePart;
@@ -140,6 +140,15 @@ public final class Client {
 
     /** The same, but it says that it deletes nothing, as a {@code COPY} does. Its slices have about so many bytes. */
     public CompletableFuture<Outcome> copy(Reading basis, List<Put> puts, int sliceBytes) {
+        return copy(basis, puts, sliceBytes, false);
+    }
+
+    /** As a transaction that deletes the rows, and then copies them in again. */
+    public CompletableFuture<Outcome> reload(Reading basis, List<Put> puts) {
+        return copy(basis, puts, Integer.MAX_VALUE, true);
+    }
+
+    private CompletableFuture<Outcome> copy(Reading basis, List<Put> puts, int sliceBytes, boolean deletesFirst) {
         List<RowChange> changes = puts.stream()
                 .map(put -> encode(basis.catalog.tables().get(put.table()), put))
                 .toList();
@@ -149,7 +158,10 @@ public final class Client {
                 .map(basis.catalog.tables()::get)
                 .mapToLong(WritePart::fingerprint)
                 .toArray();
-        var none = new Deletions(new KeysWritten(List.of(), Optional.empty()), KeysRead.NONE, Optional.empty());
+        var deletions = new Deletions.Builder();
+        if (deletesFirst) {
+            changes.forEach(change -> deletions.add(RowChange.delete(change.table(), change.key())));
+        }
         return gateway.withLoad(sliceBytes, upload -> {
             return Loading.fill(upload, changes)
                     .thenCompose(_ -> upload.finish())
@@ -157,7 +169,11 @@ public final class Client {
                             puts,
                             List.of(ChangeBlock.EMPTY),
                             new WritePart.Conditions(
-                                    tables, KeysRead.NONE, Optional.empty(), Optional.of(manifest), none)));
+                                    tables,
+                                    KeysRead.NONE,
+                                    Optional.empty(),
+                                    Optional.of(manifest),
+                                    deletions.build(Counts.NONE))));
         });
     }
 

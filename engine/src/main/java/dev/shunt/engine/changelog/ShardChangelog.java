@@ -1,5 +1,6 @@
 package dev.shunt.engine.changelog;
 
+import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
@@ -13,6 +14,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.storage.StateReader;
 import dev.shunt.trace.Run;
+import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.Lists;
@@ -112,10 +114,7 @@ public final class ShardChangelog {
         var operator = new OutputOperator(output);
         Space own = Space.of(output.id());
         var traces = new HashMap<>(state.traces(Space.of(predecessor)));
-        traces.merge(
-                operator.pendingPart(),
-                operator.allRows(state.traces(own)),
-                (older, newer) -> new Trace(older.shape(), Lists.concatenate(older.runs(), newer.runs())));
+        traces.merge(operator.pendingPart(), operator.allRows(state.traces(own)), ShardChangelog::sum);
         state.put(own, traces);
         state.note(Space.of(predecessor)).ifPresent(note -> state.note(own, note));
     }
@@ -133,24 +132,91 @@ public final class ShardChangelog {
         return operator.trace(traces, name);
     }
 
-    /** Writes to the state that this was read from. What comes before the first stamp is no change, but where the changelog begins. */
+    /** Call it as the output gets a twin. */
+    public static void setPendingApart(ShardState state, Store.Output twin) {
+        var operator = new OutputOperator(twin);
+        Space origin = Space.of(twin.twinOf().orElseThrow());
+        var traces = new HashMap<>(state.traces(origin));
+        Trace pending = traces.remove(operator.pendingPart());
+        if (pending != null) {
+            traces.merge(OutputOperator.BEFORE_LOAD, pending, ShardChangelog::sum);
+            state.put(origin, traces);
+        }
+    }
+
+    private static Trace sum(Trace older, Trace newer) {
+        return new Trace(older.shape(), Lists.concatenate(older.runs(), newer.runs()));
+    }
+
+    /** Writes to the state that this was read from. */
     public void stamp(Stamp stamp, ShardState state, WorkContext work) {
+        if (advances(stamp)) {
+            Trace pending = trace(operator.pendingPart());
+            traces.remove(operator.pendingPart());
+            place(pending, stamp, work);
+        }
+        moveHead(stamp, state);
+    }
+
+    /**
+     * The same in the middle of a large load, for the changes that the twin has gathered. The output has been fed them too, so they are
+     * retracted from its pending ones. When the load has ended, those are what it changes in the view that subscribers have by then.
+     */
+    public void stampFrom(StoreId twin, Stamp stamp, ShardState state, WorkContext work) {
+        try (RunStore runs = state.runs()) {
+            boolean advances = advances(stamp);
+            if (advances) {
+                Trace gathered = operator.trace(state.traces(Space.of(twin)), operator.pendingPart());
+                retractFromPending(gathered, runs, work);
+                place(gathered, stamp, work);
+            }
+            moveHead(stamp, state);
+            if (advances) {
+                state.put(Space.of(twin), Map.of());
+            }
+        }
+    }
+
+    private boolean advances(Stamp stamp) {
+        return head.map(old -> !old.bounds.newest().equals(stamp.position())).orElse(true);
+    }
+
+    private void retractFromPending(Trace changes, RunStore runs, WorkContext work) {
+        BatchCursor cursor = changes.read(List.of(PositionRange.ALL), new BitSet(), work);
+        RunStore.Output run = null;
+        for (WeightedBatch rows = cursor.next(); rows != null; rows = cursor.next()) {
+            if (rows.size() > 0) {
+                run = run == null ? runs.create(changes.shape(), work) : run;
+                long[] opposite = Arrays.stream(rows.weights(), 0, rows.size())
+                        .map(Math::negateExact)
+                        .toArray();
+                run.add(new WeightedBatch(rows.columns(), opposite, rows.size()));
+            }
+        }
+        if (run != null) {
+            traces.put(operator.pendingPart(), trace(operator.pendingPart()).attach(run.finish()));
+        }
+    }
+
+    /** What comes before the first stamp is no change, but where the changelog begins. */
+    private void place(Trace latest, Stamp stamp, WorkContext work) {
+        Trace changes = sum(trace(OutputOperator.BEFORE_LOAD), latest);
+        traces.remove(OutputOperator.BEFORE_LOAD);
+        if (changes.storedRows() > 0) {
+            traces.put(OutputOperator.STAMPED, trace(OutputOperator.STAMPED).plus(changes, work));
+            if (head.isPresent()) {
+                append(changes, stamp, timeOf(stamp), work);
+            }
+        }
+    }
+
+    private void moveHead(Stamp stamp, ShardState state) {
         ChangePosition oldest = head.map(old -> old.bounds.oldest()).orElse(stamp.position());
-        boolean advances =
-                head.map(old -> !old.bounds.newest().equals(stamp.position())).orElse(true);
         Optional<Clock> nextClock = clockAt(stamp);
-        long now = nextClock.map(Clock::millis).orElse(stamp.atMillis());
+        long now = timeOf(stamp);
         if (clock.isPresent() != nextClock.isPresent()) {
             // Nobody knows whether those times of day were right.
             segments.replaceAll(old -> new Segment(old.trace, old.bulk, old.last, now, now));
-        }
-        Trace pending = trace(operator.pendingPart());
-        if (advances && pending.storedRows() > 0) {
-            traces.remove(operator.pendingPart());
-            traces.put(OutputOperator.STAMPED, trace(OutputOperator.STAMPED).plus(pending, work));
-            if (head.isPresent()) {
-                append(pending, stamp, now, work);
-            }
         }
         while (!segments.isEmpty() && now - segments.getFirst().lastMillis > output.keptMillis()) {
             Segment expired = segments.removeFirst();
@@ -169,6 +235,10 @@ public final class ShardChangelog {
         var next = new Head(new Changelog.Bounds(id, oldest, stamp.position()), stamp.checkpoint(), grantedFrom);
         state.put(Space.of(output.id()), traces);
         state.note(Space.of(output.id()), Codec.encode(new Note(next, segments, nextClock)));
+    }
+
+    private long timeOf(Stamp stamp) {
+        return clockAt(stamp).map(Clock::millis).orElse(stamp.atMillis());
     }
 
     private Optional<Clock> clockAt(Stamp stamp) {

@@ -9,7 +9,8 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Says that these outputs now equal their views at a position, which all their pending changes are to get.
+ * Says that these outputs now equal their views at a position, which all their pending changes are to get. If it names an output's twin, the
+ * changes of the large load stay pending.
  *
  * @param checkpoint the one that will hold it. Until that is recorded a replay may end its epochs elsewhere, so nobody may see it
  * @param readers the grantees who may read each output's view at this position

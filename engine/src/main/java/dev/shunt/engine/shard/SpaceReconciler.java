@@ -27,8 +27,17 @@ final class SpaceReconciler {
     /** Origins are forked before anything is dropped, as a fork may replace its origin in one step. */
     static void reconcile(ShardState state, Program program) {
         var reconciler = new SpaceReconciler(state, program);
+        Set<Space> heldBefore = Set.copyOf(reconciler.held);
         program.stores().forEach(reconciler::establish);
         program.stores().forEach(reconciler::adopt);
+        for (StoreNode node : program.stores()) {
+            // Only now has its origin inherited from a predecessor.
+            if (node.store() instanceof Store.Output output
+                    && output.twinOf().isPresent()
+                    && !heldBefore.contains(node.space())) {
+                ShardChangelog.setPendingApart(state, output);
+            }
+        }
         for (Space space : reconciler.held) {
             if (space.equals(Space.of(space.store())) && program.node(space.store()) == null) {
                 state.drop(space);

@@ -15,16 +15,19 @@ import dev.shunt.operator.StoreRows;
 import dev.shunt.operator.index.IndexOperator;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
-import dev.shunt.value.Lists;
 import dev.shunt.work.WorkContext;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 
 /** Keeps an output. What it is fed waits in one part, until a stamp gives it a position and adds it to the rest. */
 public final class OutputOperator implements StoreOperator {
     /** The trace of the view's rows at the newest position. */
     public static final String STAMPED = "stamped";
+
+    /** The changes that had no position when a large load began. They are kept apart from the pending ones, which then have a part of it. */
+    public static final String BEFORE_LOAD = "before a load";
 
     private final PartShape part;
 
@@ -50,9 +53,9 @@ public final class OutputOperator implements StoreOperator {
     public Trace allRows(Map<String, Trace> state) {
         return new Trace(
                 part.rows(),
-                Lists.concatenate(
-                        trace(state, STAMPED).runs(),
-                        trace(state, pendingPart()).runs()));
+                Stream.of(STAMPED, BEFORE_LOAD, pendingPart())
+                        .flatMap(name -> trace(state, name).runs().stream())
+                        .toList());
     }
 
     @Override

@@ -125,7 +125,7 @@ public final class Transaction {
 
     /** Whether discarding it would lose nothing that a statement has done. */
     public boolean isUntouched() {
-        return held == null && !hasWrites() && !counted.hasLooked() && uncounted.isEmpty();
+        return held == null && !hasWrites() && !counted.hasLooked() && uncounted.isEmpty() && missedAt.isEmpty();
     }
 
     public boolean hasWrites() {
@@ -599,7 +599,7 @@ public final class Transaction {
     private static Database.Outcome send(Supplier<Database.Outcome> sender) {
         try {
             return sender.get();
-        } catch (SqlException e) {
+        } catch (SqlException | Supervision.Abort e) {
             throw e;
         } catch (RuntimeException e) {
             // Any other error would tell the client that nothing was committed.
