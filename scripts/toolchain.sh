@@ -44,6 +44,20 @@ require_command() {
   }
 }
 
+# Sets MYSQL_BIN, unless that is set. Debian has no MySQL, so it comes from conda-forge.
+require_mysql() {
+  local home=$HOME/.cache/shunt/mysql
+  if [[ -z ${MYSQL_BIN:-} && ! -x $home/bin/mysqld ]] && command -v micromamba >/dev/null; then
+    echo "Installing MySQL in $home..." >&2
+    micromamba create -q -y -p "$home" --override-channels -c conda-forge 'mysql-server=9.*' >&2
+  fi
+  export MYSQL_BIN=${MYSQL_BIN:-$home/bin}
+  [[ -x $MYSQL_BIN/mysqld ]] || {
+    echo "The tests need MySQL 8.4 or later. Install micromamba, or set MYSQL_BIN to the folder that has mysqld." >&2
+    exit 1
+  }
+}
+
 # At a terminal it asks first.
 install_package() {
   command -v apt-get >/dev/null || return 1

@@ -14,11 +14,12 @@ jobs:
       options: --init
     timeout-minutes: 120
     steps:
-      - run: apt-get update -qq && apt-get install -qq -y git procps
+      - run: apt-get update -qq && apt-get install -qq -y bzip2 ca-certificates git procps
       - uses: actions/checkout@v4
       - uses: actions/setup-java@v4
         with:
           distribution: temurin
           java-version: 25
           cache: maven
+      - uses: mamba-org/setup-micromamba@v2
       - run: .ci/run

@@ -7,9 +7,11 @@ One that really was NULL stopped the source, if no row had been written since th
 
 **Cause.** `AbsentFields` excused a lacking field once a later record had it without a default. The heartbeat read `atthasmissing` of the root, and PostgreSQL sets that only in partitions.
 
-**Fix.** A source with a `connector` goes by [the facts of the catalog](../facts-of-the-origins-catalog.md): a record may lack a column only if it is from before the origin added that with NULL in all rows. Defaults are read for all partitions.
-A column that the table follows already is not judged again, so positions of `b213ac10` need no dates for those.
+**Fix.** A source with a `connector` takes NULL for a lacking field, and [compares the table with its origin](../looking-at-the-origin.md#a-doubt-is-settled-and-not-guessed-at) before the column can be read.
 
-**Tests.** `DebeziumCatalogIT.aColumnIsNotNullInOlderRowsJustBecauseTheirRecordsLackIt` and `itIsIfTheOriginHasAddedItSoThoughNoRecordHasItYet`; `AbsentFieldsTest`.
+The first fix went by the time at which the origin had added the column, and by the connector's lists as they were when the source read that. An independent test (model-run) showed that it left NULLs if the lists had changed
+in between (N-S1), and stopped for a column that was added and then renamed (N-S4). Those times and lists are gone.
 
-**Cost.** A column that the origin added before the upgrade, and that is added here after it, stops the source until a reset. A partitioned table needs a new snapshot too.
+**Tests.** `DebeziumCatalogIT.aColumnIsNotNullInOlderRowsJustBecauseTheirRecordsLackIt`, `itIsIfTheOriginHasAddedItSoThoughNoRecordHasItYet` and `alsoIfItWasRenamedAfterThat`; `AbsentFieldsTest`.
+
+**Cost.** Adding such a column takes one more reading of the table on both sides, which the migration's estimate leaves out.

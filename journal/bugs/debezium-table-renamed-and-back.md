@@ -6,10 +6,9 @@
 
 **Cause.** The changes went to another topic, and the heartbeat's facts were the same before and after.
 
-**Fix.** The heartbeat also logs the transaction that last wrote the table's row type, and the table's owner. If the first changes without the second, the source stops.
+**Fix.** `StampWatch` reads which transactions last wrote the table's row type and its schema. If those change, [the rows are compared](../looking-at-the-origin.md#a-doubt-is-settled-and-not-guessed-at) before more land.
+The first fix stopped at once if the row type had changed and the owner had not. That missed a schema's renaming, and stopped for an owner that was changed back (N-S7).
 
-**Test.** `DebeziumCatalogIT.aTableThatHadAnotherNameBetweenTwoHeartbeatsStopsTheSource`, which also changes the owner without a stop.
+**Tests.** `DebeziumCatalogIT.aTableThatHadAnotherNameBetweenTwoHeartbeatsStopsTheSource` and `soDoesOneWhoseSchemaHadButNotIfNothingWasWrittenMeanwhile`.
 
-**Cost.** A new heartbeat query.
-
-**Left.** A schema that is renamed and renamed back, as every `GRANT` on it looks the same; and a renaming together with a new owner.
+**Cost.** A new owner, or a grant on the schema, holds the source for one reading of the table.

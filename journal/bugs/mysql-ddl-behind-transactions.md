@@ -1,4 +1,4 @@
-# K9, in part: MySQL's later transactions could land before the stop for its DDL
+# K9: MySQL's later transactions could land before the stop for its DDL
 
 **Found by** the developers, by reading. It has not been shown with a real connector.
 
@@ -7,6 +7,8 @@ And nothing counts the records of DDL, so one that the producer has yet to deliv
 
 **Fix, of the first.** `Intake` asks for the end of the topic of transactions before the others. No test shows it, as that needs brokers that answer in a chosen order.
 
-**Cost.** One more request in each round.
+**Fix, of the second.** A transaction waits for the DDL of its source's tables that [MySQL's own list of events](../looking-at-the-origin.md#mysqls-list-of-events) has before it.
 
-**Left.** The second, which only the origin can tell of: `DebeziumOrderIT.alsoIfThatDdlReachesKafkaAfterThem` is expected to fail.
+**Test.** `DebeziumOrderIT.alsoIfThatDdlReachesKafkaAfterThem`.
+
+**Cost.** One more request to Kafka in each round, and one or two to MySQL.

@@ -104,7 +104,7 @@ class ConnectorIT {
         connect.put(connector, KafkaConnect.settings(connector, origin, Map.of("database.password", "sesame")));
         connect.awaitStreaming(connector, origin);
 
-        String named = "connector = \"%s\"".formatted(connect.addressOf(connector));
+        String named = connectorAndLogin();
         for (LocalCluster.Result refused :
                 new LocalCluster.Result[] {run(named, "plan"), run(named, "apply", "--yes")}) {
             assertThat(refused.exit()).isNotZero();
@@ -121,6 +121,9 @@ class ConnectorIT {
         assertThat(rig.cluster.shunt("status").out()).contains("follows only its topics");
 
         connect.connect(connector, origin, Map.of());
+        assertThat(run(named.lines().findFirst().orElseThrow(), "apply", "--yes")
+                        .err())
+                .contains("needs a read-only login");
         run(named, "apply", "--yes");
         rig.await("source", State.STOPPED, "is from before the connector had the settings");
     }
@@ -130,9 +133,7 @@ class ConnectorIT {
             throws IOException {
         connector = "late";
         origin.execute("INSERT INTO late VALUES (1, 1)");
-        assertThat(run("connector = \"%s\"".formatted(connect.addressOf(connector)), "apply", "--yes")
-                        .exit())
-                .isZero();
+        assertThat(run(connectorAndLogin(), "apply", "--yes").exit()).isZero();
         rig.await("source", State.RETRYING, "create the connector");
         rig.awaitRows("SELECT state FROM shunt.freshness WHERE name = 'late'", "source retrying");
 
@@ -167,7 +168,7 @@ class ConnectorIT {
         origin.execute("INSERT INTO killed VALUES (1, 1)");
         connect.connect(connector, origin, Map.of());
         connect.awaitStreaming(connector, origin);
-        var source = Map.of("source", connect.source(connector, Optional.empty(), "killed"));
+        var source = Map.of("source", connect.source(connector, origin.login(), Optional.empty(), "killed"));
         rig.declare(source);
         rig.awaitSame(origin, "TABLE killed");
 
@@ -193,7 +194,7 @@ class ConnectorIT {
         origin.execute(
                 "INSERT INTO odd VALUES (2, '{{1},{2}}', 1, NULL), (3, NULL, 'NaN', NULL), (4, '{1,NULL}', 1, '1 month')");
         origin.execute("INSERT INTO odd (id, ratio, words) VALUES (5, 1, '{{a},{b}}')");
-        rig.declare(Map.of("source", connect.source(connector, Optional.of("rejects"), "odd")));
+        rig.declare(Map.of("source", connect.source(connector, origin.login(), Optional.of("rejects"), "odd")));
 
         rig.awaitRows("SELECT id, grid, term FROM odd", "4 {1,NULL} 1 mon");
         rig.awaitRows(
@@ -209,8 +210,10 @@ class ConnectorIT {
         connector = "ddl";
         ALTERED.forEach(this::createToAlter);
         connect.connect(connector, origin, Map.of());
-        var sources = new HashMap<>(Map.of("kept", connect.source(connector, Optional.empty(), "kept")));
-        UNSENT.forEach(each -> sources.put(each.table, connect.source(connector, Optional.empty(), each.table)));
+        var sources =
+                new HashMap<>(Map.of("kept", connect.source(connector, origin.login(), Optional.empty(), "kept")));
+        UNSENT.forEach(each ->
+                sources.put(each.table, connect.source(connector, origin.login(), Optional.empty(), each.table)));
         rig.declare(sources);
         sources.keySet().forEach(table -> rig.awaitRows("TABLE " + table, "1 1 old"));
 
@@ -229,8 +232,8 @@ class ConnectorIT {
                 "TRUNCATE kept; INSERT INTO kept VALUES (2, 2, 'new'); INSERT INTO parts_kept VALUES (3, 3, 'old')");
         rig.awaitRows("TABLE kept", "2 2 new");
         rig.declare(Map.of(
-                "kept", connect.source(connector, Optional.empty(), "kept", "parts_kept"),
-                "unwatched", connect.source(connector, Optional.empty(), "unwatched")));
+                "kept", connect.source(connector, origin.login(), Optional.empty(), "kept", "parts_kept"),
+                "unwatched", connect.source(connector, origin.login(), Optional.empty(), "unwatched")));
         rig.awaitSame(origin, "TABLE parts_kept ORDER BY 1");
         rig.await("unwatched", State.STOPPED, "it was rewritten");
 
@@ -261,7 +264,7 @@ class ConnectorIT {
         eventually(() -> assertThat(broker.keys("skipped.public.skipped")).hasSize(2));
         connect.connect(connector, origin, Map.of());
 
-        rig.declare(Map.of("source", connect.source(connector, Optional.empty(), "skipped")));
+        rig.declare(Map.of("source", connect.source(connector, origin.login(), Optional.empty(), "skipped")));
 
         rig.await("source", State.STOPPED, "truncated, and that was not sent");
     }
@@ -280,11 +283,16 @@ class ConnectorIT {
         connect.resume(connector);
 
         rig.declare(Map.of(
-                "label", connect.source(connector, Optional.empty(), "relabelled"),
-                "column", connect.source(connector, Optional.empty(), "readded")));
+                "label", connect.source(connector, origin.login(), Optional.empty(), "relabelled"),
+                "column", connect.source(connector, origin.login(), Optional.empty(), "readded")));
 
         rig.await("label", State.STOPPED, "a label of column mood was renamed");
         rig.await("column", State.STOPPED, "column mood was dropped");
+    }
+
+    private String connectorAndLogin() {
+        return "connector = \"%s\"\norigin = { url = \"%s\", user = \"postgres\" }"
+                .formatted(connect.addressOf(connector), origin.url());
     }
 
     private void stopAfterASnapshot() {

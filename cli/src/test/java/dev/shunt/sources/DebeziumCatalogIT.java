@@ -6,6 +6,7 @@ import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
@@ -27,6 +28,10 @@ class DebeziumCatalogIT {
             CREATE TABLE rates (id INT PRIMARY KEY, history NUMERIC[]);
             CREATE TABLE flags (id INT PRIMARY KEY, flag BOOLEAN);
             CREATE TABLE renamed (id INT PRIMARY KEY, n INT);
+            CREATE TABLE lent (id INT PRIMARY KEY, n INT);
+            CREATE TABLE recoded (id INT PRIMARY KEY, code TEXT);
+            CREATE TABLE listed (id INT PRIMARY KEY, w INT);
+            CREATE TABLE misspelt (id INT PRIMARY KEY /* misspelt */);
             CREATE TABLE excluded (id INT PRIMARY KEY /* excluded */);
             CREATE TABLE unlisted (id INT PRIMARY KEY /* unlisted */);
             CREATE TABLE parted (id INT PRIMARY KEY /* parted */);
@@ -44,6 +49,10 @@ class DebeziumCatalogIT {
             CREATE TABLE rates (id INT PRIMARY KEY, history NUMERIC[]); INSERT INTO rates VALUES (1, '{1.5,NaN}');
             CREATE TABLE flags (id INT PRIMARY KEY, flag BIT(1)); INSERT INTO flags VALUES (1, '1');
             CREATE TABLE renamed (id INT PRIMARY KEY, n INT); INSERT INTO renamed VALUES (1, 0);
+            CREATE TABLE lent (id INT PRIMARY KEY, n INT); INSERT INTO lent VALUES (1, 0);
+            CREATE TABLE recoded (id INT PRIMARY KEY, code TEXT NOT NULL UNIQUE); INSERT INTO recoded VALUES (0, 'a'), (2, 'b');
+            CREATE TABLE listed (id INT PRIMARY KEY); INSERT INTO listed VALUES (1);
+            CREATE TABLE misspelt (id INT PRIMARY KEY); INSERT INTO misspelt VALUES (1);
             CREATE TABLE excluded (id INT PRIMARY KEY, w INT); INSERT INTO excluded VALUES (1, 1);
             CREATE TABLE unlisted (id INT PRIMARY KEY); INSERT INTO unlisted VALUES (1);
             CREATE TABLE parted (id INT PRIMARY KEY) PARTITION BY RANGE (id);
@@ -68,7 +77,7 @@ class DebeziumCatalogIT {
         rig.cluster.apply(HERE);
         origin = new Upstream();
         origin.execute(THERE);
-        leaveOut("public.excluded.w,public.unlisted.w");
+        leaveOut("public.excluded.w,public.unlisted.w,public.listed.w");
         connect.awaitStreaming(CONNECTOR, origin);
     }
 
@@ -120,6 +129,33 @@ class DebeziumCatalogIT {
         rig.awaitRows("TABLE renamed", "1 1");
         origin.execute("ALTER TABLE renamed RENAME TO work; UPDATE work SET n = 2; ALTER TABLE work RENAME TO renamed");
         rig.await("renamed", State.STOPPED, "it had another name or schema for a while");
+        assertThat(rig.query("SELECT n FROM renamed")).containsExactly(List.of("1"));
+    }
+
+    @Test
+    void soDoesOneWhoseSchemaHadButNotIfNothingWasWrittenMeanwhile() {
+        follow("lent");
+        rig.awaitRows("TABLE lent", "1 0");
+        origin.execute("""
+                ALTER TABLE lent OWNER TO pg_monitor; ALTER TABLE lent OWNER TO postgres; GRANT USAGE ON SCHEMA public TO pg_monitor;
+                ALTER TABLE lent RENAME TO away; ALTER TABLE away RENAME TO lent; UPDATE lent SET n = 1""");
+        rig.awaitRows("TABLE lent", "1 1");
+        origin.execute("""
+                ALTER SCHEMA public RENAME TO away; UPDATE away.lent SET n = 2; ALTER SCHEMA away RENAME TO public;
+                INSERT INTO lent VALUES (2, 2)""");
+        rig.await("lent", State.STOPPED, "it had another name or schema for a while");
+        assertThat(rig.query("TABLE lent")).containsExactly(List.of("1", "1"));
+    }
+
+    @Test
+    void aReplicaIdentityThatIsChangedBackDeletesNoOtherRow() {
+        follow("recoded");
+        rig.awaitRows("SELECT count(*) FROM recoded", "2");
+        origin.execute("""
+                ALTER TABLE recoded REPLICA IDENTITY USING INDEX recoded_code_key; DELETE FROM recoded WHERE id = 2;
+                ALTER TABLE recoded REPLICA IDENTITY DEFAULT""");
+        rig.await("recoded", State.STOPPED, "another replica identity for a while");
+        assertThat(rig.query("TABLE recoded")).hasSize(2);
     }
 
     @Test
@@ -127,6 +163,7 @@ class DebeziumCatalogIT {
         String[] tables = {"excluded", "unlisted", "parted", "aliased"};
         follow(tables);
         origin.execute("""
+                ALTER TABLE listed ADD w INT; UPDATE listed SET w = 1;
                 ALTER TABLE unlisted ADD w INT; INSERT INTO unlisted VALUES (2, 2);
                 ALTER TABLE parted ADD w INT DEFAULT 5; ALTER TABLE parted ALTER w DROP DEFAULT;
                 ALTER TABLE aliased ADD x INT; UPDATE aliased SET x = 1; ALTER TABLE aliased RENAME x TO w""");
@@ -142,8 +179,13 @@ class DebeziumCatalogIT {
         }
         addColumnTo(tables);
         for (String table : tables) {
-            rig.await(table, State.STOPPED, table.equals("parted") ? "added with values" : "lack column w");
+            rig.await(table, State.STOPPED, "lack column w");
         }
+
+        // It has never seen the list that left its column out.
+        follow("listed");
+        rig.await("listed", State.STOPPED, "lack column w");
+        assertThat(rig.query("TABLE listed")).isEmpty();
     }
 
     @Test
@@ -154,6 +196,17 @@ class DebeziumCatalogIT {
         addColumnTo("quiet");
         origin.execute("DELETE FROM quiet WHERE id = 2");
         rig.awaitSame(origin, "TABLE quiet");
+    }
+
+    @Test
+    void alsoIfItWasRenamedAfterThat() {
+        follow("misspelt");
+        origin.execute("ALTER TABLE misspelt ADD x INT; INSERT INTO misspelt VALUES (2)");
+        rig.awaitRows("SELECT count(*) FROM misspelt", "2");
+        origin.execute("ALTER TABLE misspelt RENAME x TO w; INSERT INTO misspelt VALUES (3, 3)");
+        rig.awaitRows("SELECT count(*) FROM misspelt", "3");
+        addColumnTo("misspelt");
+        rig.awaitSame(origin, "TABLE misspelt ORDER BY id");
     }
 
     private static void leaveOut(String columns) {
@@ -169,7 +222,7 @@ class DebeziumCatalogIT {
 
     private static void follow(String... tables) {
         rig.declare(Stream.of(tables)
-                .collect(
-                        Collectors.toMap(table -> table, table -> connect.source(CONNECTOR, Optional.empty(), table))));
+                .collect(Collectors.toMap(
+                        table -> table, table -> connect.source(CONNECTOR, origin.login(), Optional.empty(), table))));
     }
 }

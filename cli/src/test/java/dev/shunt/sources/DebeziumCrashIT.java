@@ -72,7 +72,9 @@ class DebeziumCrashIT {
                             "topic.creation.groups", "ends",
                             "topic.creation.ends.include", ".*transaction,notifications,.*transfers",
                             "topic.creation.ends.partitions", "1"));
-            var source = Map.of("bank", connect.source("bank", Optional.empty(), "checking", "savings", "transfers"));
+            var source = Map.of(
+                    "bank",
+                    connect.source("bank", origin.login(), Optional.empty(), "checking", "savings", "transfers"));
             rig.declare(source);
             rig.awaitRows("TABLE totals", "0 0 0");
 

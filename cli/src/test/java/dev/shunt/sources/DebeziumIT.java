@@ -158,7 +158,7 @@ class DebeziumIT {
         origin.execute("""
                 CREATE TABLE stock (id INT PRIMARY KEY, n INT); INSERT INTO stock SELECT generate_series(1, 20000), 1;
                 CREATE TABLE emptied (id INT PRIMARY KEY); INSERT INTO emptied VALUES (1)""");
-        rig.declare(Map.of(name, connect.source(name, Optional.empty(), "stock", "emptied")));
+        rig.declare(Map.of(name, connect.source(name, origin.login(), Optional.empty(), "stock", "emptied")));
         connect.connect(name, origin, Map.of());
         rig.await(name, State.STREAMING, "");
         assertThat(rig.query("SELECT count(*) FROM stock")).containsExactly(List.of("20000"));
@@ -321,6 +321,6 @@ class DebeziumIT {
     private void follow(Map<String, String> settings, String... tables) {
         connect.connect(name, origin, settings);
         connect.awaitStreaming(name, origin);
-        rig.declare(Map.of("source", connect.source(name, Optional.empty(), tables)));
+        rig.declare(Map.of("source", connect.source(name, origin.login(), Optional.empty(), tables)));
     }
 }

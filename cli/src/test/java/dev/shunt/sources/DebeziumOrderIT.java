@@ -1,6 +1,5 @@
 package dev.shunt.sources;
 
-import static dev.shunt.testing.BrokenPromise.promised;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -8,12 +7,12 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.LocalCluster;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.SQLException;
 import java.util.Arrays;
 import java.util.Base64;
 import java.util.HashMap;
@@ -22,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -31,7 +31,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * The orders in which Debezium's records can arrive, and which a real connector cannot be made to show. They are written by hand, in
@@ -49,6 +48,8 @@ class DebeziumOrderIT {
 
     private static KafkaBroker broker;
     private static SourceRig rig;
+    private static Upstream postgres;
+    private static MySql mysql;
     private static Producer<String, String> producer;
     private static int cases;
     private static String graph = SourceRig.REJECTS;
@@ -58,6 +59,7 @@ class DebeziumOrderIT {
 
     private final Map<String, String> settings = new HashMap<>(KafkaConnect.FAITHFUL);
     private final Map<String, String> headers = new HashMap<>();
+    private Map<String, String> login = postgres.login();
     private long clock = System.currentTimeMillis();
     private boolean awaitsEachRecord = true;
     /** What the reading of the catalog at a snapshot claims to see: all that the case will commit. */
@@ -66,13 +68,22 @@ class DebeziumOrderIT {
     /** As MySQL's DDL has them. */
     private String columns = "id INT, v TEXT";
 
+    private String placeOfSnapshot = "";
     private int heartbeats;
     private int lastSnapshot;
     /** By table, the rows of that snapshot so far. */
     private final Map<String, Integer> counts = new HashMap<>();
 
     @BeforeAll
-    static void start() throws IOException {
+    static void start() throws IOException, SQLException {
+        // No history of theirs has these records, so their tables have only a type that is not compared.
+        String tables = Stream.of("a", "b", "k")
+                .map("CREATE TABLE public.%s (id POINT, v POINT);"::formatted)
+                .collect(Collectors.joining());
+        postgres = new Upstream();
+        postgres.execute(tables);
+        mysql = new MySql(folder.resolve("mysql"), false);
+        mysql.execute("CREATE DATABASE public;" + tables);
         broker = new KafkaBroker(folder.resolve("kafka"));
         rig = new SourceRig(LocalCluster.start(folder, 1));
 
@@ -86,9 +97,11 @@ class DebeziumOrderIT {
     }
 
     @AfterAll
-    static void stop() {
+    static void stop() throws SQLException {
         producer.close();
         rig.close();
+        postgres.close();
+        mysql.close();
         broker.close();
     }
 
@@ -666,12 +679,17 @@ class DebeziumOrderIT {
     }
 
     @Test
-    @ExpectedToFail("nothing counts the records of DDL, so a transaction does not wait for one that is late")
     void alsoIfThatDdlReachesKafkaAfterThem() throws Exception {
         useMySql();
+        List<String> snapshot = mysql.query("SHOW BINARY LOG STATUS").getFirst();
+        String place = "\"file\":\"%s\",\"pos\":%%s,".formatted(snapshot.getFirst());
+        placeOfSnapshot = place.formatted(snapshot.get(1));
         followAfterASnapshot();
+        mysql.execute("ALTER TABLE public.b DROP v, ADD v POINT; INSERT INTO public.b VALUES ()");
+        List<List<String>> events = mysql.query("SHOW BINLOG EVENTS IN '%s'".formatted(snapshot.getFirst()));
+        String inserted = place.formatted(events.get(events.size() - 2).get(1));
         long altered = ++clock;
-        change(1, 1, "b", 0, "c", 2, "y");
+        send("b", 0, 2, logged(1, 1, 1, "c", 2, "y").replace("\"txId\"", inserted + "\"txId\""));
         end(1, "b", 1);
         eventually(() -> assertThat(rig.status("source"))
                 .matches(status -> status.changes() > 2 || status.detail().contains("DDL")));
@@ -803,42 +821,6 @@ class DebeziumOrderIT {
         awaitRows("a 1 old", "b 1 x");
     }
 
-    @Test
-    @ExpectedToFail(value = "Debezium sends MySQL's 0000-00-00 as day 0", withExceptions = BrokenPromise.class)
-    void mysqlsZeroDateDoesNotBecomeADayOf1970() throws Exception {
-        List<String> landed = afterMySqlsSnapshotOf("date NOT NULL", "DATE", "0");
-        promised(() -> assertThat(landed).doesNotContain("1970-01-01"));
-    }
-
-    @Test
-    @ExpectedToFail(
-            value = "A snapshot has only six digits of MySQL's FLOAT, so 1234567 comes as 1234570",
-            withExceptions = BrokenPromise.class)
-    void mysqlsFloatIsNotRoundedByASnapshot() throws Exception {
-        List<String> landed = afterMySqlsSnapshotOf("float DEFAULT NULL", "FLOAT8", "1234570.0");
-        promised(() -> assertThat(landed).isSubsetOf("1234567"));
-    }
-
-    /** The value that lands for one that was sent so, or none if the source stops. */
-    private List<String> afterMySqlsSnapshotOf(String typeThere, String typeHere, String sent) throws Exception {
-        useMySql();
-        settings.put("enable.time.adjuster", "false");
-        columns = "`id` int NOT NULL, `v` " + typeThere;
-        graph += "CREATE TABLE t_%s (id INT PRIMARY KEY, v %s);".formatted(name, typeHere);
-        rig.cluster.apply(graph);
-        broker.createTopic(topic("t"), 1);
-        beginSnapshot(1);
-        counts.put("t", 1);
-        send("t", 0, 1, snapshotRow(1, "last").replace("\"old\"", sent));
-        announceCounts(clock);
-        follow("t");
-        String values = "SELECT v FROM t_" + name;
-        eventually(() -> assertThat(rig.status("source"))
-                .matches(status ->
-                        status.state() == State.STOPPED || !rig.query(values).isEmpty()));
-        return rig.query(values).stream().map(List::getFirst).toList();
-    }
-
     private double lagAfter(ThrowingCallable heartbeat) {
         clock = Math.max(clock, System.currentTimeMillis());
         assertThatCode(heartbeat).doesNotThrowAnyException();
@@ -852,6 +834,7 @@ class DebeziumOrderIT {
     }
 
     private void useMySql() {
+        login = mysql.login();
         settings.put("connector.class", "MySqlConnector");
         settings.put("bigint.unsigned.handling.mode", "precise");
         settings.remove("snapshot.locking.mode");
@@ -882,8 +865,15 @@ class DebeziumOrderIT {
     private SourceSpec source(Optional<String> rejects, String... tables) throws IOException {
         Path connector = Files.writeString(folder.resolve(name + ".json"), Json.write(settings));
         SourceSpec.Kafka kafka = Json.read(
-                Json.write(
-                        Map.of("brokers", broker.address(), "format", "debezium", "connector", connector.toString())),
+                Json.write(Map.of(
+                        "brokers",
+                        broker.address(),
+                        "format",
+                        "debezium",
+                        "connector",
+                        connector.toString(),
+                        "origin",
+                        login)),
                 SourceSpec.Kafka.class);
         return new SourceSpec(
                 Arrays.stream(tables).collect(Collectors.toMap(table -> table + "_" + name, this::topic)),
@@ -973,8 +963,8 @@ class DebeziumOrderIT {
                     {"rank":1,"facts":{"public.%s":{"oid":1,"newerThanSnapshot":false,
                     "root":[["1",true,"","",0]],"partitions":[[1,null,1,null,null]]}}}""".formatted(table));
             produceAt(millis, name, """
-                    {"source":{"snapshot":"true"},"ddl":"CREATE TABLE %1$s (%2$s)",
-                    "tableChanges":[{"type":"CREATE","id":"\\"public\\".\\"%1$s\\""}]}""".formatted(table, columns));
+                    {"source":{%3$s"snapshot":"true"},"ddl":"CREATE TABLE %1$s (%2$s)",
+                    "tableChanges":[{"type":"CREATE","id":"\\"public\\".\\"%1$s\\""}]}""".formatted(table, columns, placeOfSnapshot));
         }
         logMessage(millis, "{\"rank\":1,\"visible\":\"%s\",\"tables\":%d}".formatted(visible, counts.size()));
     }

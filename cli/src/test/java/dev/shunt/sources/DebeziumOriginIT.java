@@ -1,19 +1,14 @@
 package dev.shunt.sources;
 
-import static dev.shunt.testing.BrokenPromise.promised;
-import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
-import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
@@ -22,7 +17,6 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What no record of a real connector tells, and only its origin could. A case's table, connector and source have one name. */
 class DebeziumOriginIT {
@@ -42,6 +36,7 @@ class DebeziumOriginIT {
         connect = new KafkaConnect(broker, folder.resolve("connect"));
         rig = new SourceRig(LocalCluster.start(folder, 1));
         rig.cluster.apply("""
+                CREATE TABLE blind (id INT PRIMARY KEY);
                 CREATE TABLE skipped (id INT PRIMARY KEY); CREATE TABLE misfiled (id INT PRIMARY KEY, v INT);
                 CREATE TABLE parted (id INT PRIMARY KEY); CREATE TABLE bounded (id INT PRIMARY KEY, v INT[]);""");
     }
@@ -65,9 +60,6 @@ class DebeziumOriginIT {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Nothing shows the changes that a connector skips when its offset is advanced by hand",
-            withExceptions = BrokenPromise.class)
     void anOffsetThatIsAdvancedLosesNoRow() {
         capture("skipped", "(id INT PRIMARY KEY)", Map.of());
         follow(connect.addressOf(name));
@@ -78,13 +70,13 @@ class DebeziumOriginIT {
         connect.resume(name);
         connect.awaitStreaming(name, origin);
 
-        expectTheSameRowsOrAStop("id");
+        // Any restart of the connector may happen to fall within a heartbeat, which stops the source sooner.
+        rig.await(name, State.STOPPED, "");
+        assertThat(rig.status(name).detail())
+                .containsAnyOf("row (2) of skipped is at the origin, but was never sent", "started again within");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A source trusts the settings that it was shown, though the connector runs with others",
-            withExceptions = BrokenPromise.class)
     void aConnectorThatDiffersFromItsFileReplacesNoNull() throws IOException {
         capture(
                 "misfiled",
@@ -95,13 +87,10 @@ class DebeziumOriginIT {
 
         origin.execute("INSERT INTO misfiled VALUES (2, NULL)");
 
-        expectTheSameRowsOrAStop("id, v");
+        rig.await(name, State.STOPPED, "row (2) of misfiled has other values at the origin");
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only the server's statistics tell of a partition that comes and goes between two heartbeats",
-            withExceptions = BrokenPromise.class)
     void aPartitionThatComesAndGoesLeavesNoRow() {
         capture("parted", """
                 (id INT PRIMARY KEY) PARTITION BY LIST (id);
@@ -113,18 +102,32 @@ class DebeziumOriginIT {
         origin.execute(
                 "CREATE TABLE brief PARTITION OF parted FOR VALUES IN (2); INSERT INTO parted VALUES (2); DROP TABLE brief");
 
-        expectTheSameRowsOrAStop("id");
+        rig.await(name, State.STOPPED, "row (2) of parted is not at the origin");
     }
 
     @Test
-    @ExpectedToFail(value = "Debezium sends an array without its bounds", withExceptions = BrokenPromise.class)
     void anArrayThatBeginsAtZeroIsNotShifted() {
         capture("bounded", "(id INT PRIMARY KEY, v INT[])", Map.of());
         follow(connect.addressOf(name));
 
         origin.execute("INSERT INTO bounded VALUES (2, '[0:1]={5,6}')");
 
-        expectTheSameRowsOrAStop("id, v[1]");
+        rig.await(name, State.STOPPED, "change that value there");
+    }
+
+    @Test
+    void aSourceWithoutALoginStopsAndKeepsItsPosition() throws Exception {
+        capture("blind", "(id INT PRIMARY KEY)", Map.of());
+        follow(connect.addressOf(name));
+
+        Map<String, Object> asInTheLastRelease = Map.of("connector", connect.addressOf(name));
+        rig.declare(Map.of(name, connect.sourceWith(asInTheLastRelease, name, Optional.empty(), name)));
+        rig.await(name, State.STOPPED, "needs a read-only login");
+        origin.execute("INSERT INTO blind VALUES (2)");
+        broker.deleteRecordsBefore("blind.public.blind", 1);
+
+        follow(connect.addressOf(name));
+        assertThat(rig.status(name).changes()).isEqualTo(2);
     }
 
     private void capture(String table, String definition, Map<String, String> settings) {
@@ -135,23 +138,8 @@ class DebeziumOriginIT {
     }
 
     private void follow(String connector) {
-        rig.declare(Map.of(name, connect.sourceAt(connector, name, Optional.empty(), name)));
+        Map<String, Object> settings = Map.of("connector", connector, "origin", origin.login());
+        rig.declare(Map.of(name, connect.sourceWith(settings, name, Optional.empty(), name)));
         rig.awaitSame(origin, "TABLE " + name);
-    }
-
-    /** A later row shows that the source has passed all that came before. */
-    private void expectTheSameRowsOrAStop(String columns) {
-        origin.execute("INSERT INTO " + name + " VALUES (9)");
-        eventually(() -> assertThat(rig.status(name))
-                .matches(status -> status.state() == State.STOPPED
-                        || rig.query("SELECT id FROM " + name).contains(List.of("9"))));
-        String sql = "SELECT %s FROM %s ORDER BY id".formatted(columns, name);
-        List<List<String>> here = rig.query(sql);
-        List<List<String>> there = origin.query(sql);
-        SourceStatus last = rig.status(name);
-        // Any restart of the connector may happen to fall within a heartbeat, and that stop names another cause.
-        if (last.state() != State.STOPPED || last.detail().contains("started again within")) {
-            promised(() -> assertThat(here).isEqualTo(there));
-        }
     }
 }

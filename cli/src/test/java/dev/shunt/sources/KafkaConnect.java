@@ -25,7 +25,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Collectors;
 
-/** A real, standalone worker of Kafka Connect with Debezium's PostgreSQL connector, run from the tests' class path. */
+/** A real, standalone worker of Kafka Connect with Debezium's connectors, run from the tests' class path. */
 final class KafkaConnect implements AutoCloseable {
     /** What a source demands of its connector. */
     static final Map<String, String> FAITHFUL = Map.ofEntries(
@@ -102,6 +102,22 @@ final class KafkaConnect implements AutoCloseable {
         put(name, settings(name, origin, FAITHFUL, more));
     }
 
+    void connect(String name, MySql origin) {
+        var all = new HashMap<>(FAITHFUL);
+        all.keySet().removeAll(List.of("heartbeat.action.query", "snapshot.locking.mode"));
+        all.put("connector.class", "io.debezium.connector.mysql.MySqlConnector");
+        all.put("database.hostname", "127.0.0.1");
+        all.put("database.port", Integer.toString(origin.port()));
+        all.put("database.user", "root");
+        all.put("database.server.id", "100");
+        all.put("topic.prefix", name);
+        all.put("schema.history.internal.kafka.bootstrap.servers", broker.address());
+        all.put("schema.history.internal.kafka.topic", "history-" + name);
+        all.put("bigint.unsigned.handling.mode", "precise");
+        all.put("enable.time.adjuster", "false");
+        put(name, all);
+    }
+
     void put(String name, Map<String, String> settings) {
         connectors.put(name, settings);
         ask("PUT", name + "/config", Json.write(settings));
@@ -131,6 +147,12 @@ final class KafkaConnect implements AutoCloseable {
     void advance(String name, long lsn) {
         String offsets = ask("GET", name + "/offsets", "");
         ask("PATCH", name + "/offsets", offsets.replaceAll("(\"lsn\\w*\"):\\d+", "$1:" + lsn));
+    }
+
+    /** For one that is stopped. {@code fields} are those of the offset's JSON. */
+    void replaceOffset(String name, String fields) {
+        String offsets = ask("GET", name + "/offsets", "");
+        ask("PATCH", name + "/offsets", offsets.replaceAll("(\"offset\":\\{)[^}]*", "$1" + fields));
     }
 
     /** As docs/sources.md says to. The origin runs this while there is no slot. */
@@ -196,15 +218,15 @@ final class KafkaConnect implements AutoCloseable {
     }
 
     /** Follows the connector's tables of these names into tables of the same names. */
-    SourceSpec source(String name, Optional<String> rejects, String... tables) {
-        return sourceAt(addressOf(name), name, rejects, tables);
+    SourceSpec source(String name, Map<String, String> login, Optional<String> rejects, String... tables) {
+        return sourceWith(Map.of("connector", addressOf(name), "origin", login), name, rejects, tables);
     }
 
-    /** As {@link #source}, but it reads the connector's settings from this address or file. */
-    SourceSpec sourceAt(String connector, String name, Optional<String> rejects, String... tables) {
-        SourceSpec.Kafka kafka = Json.read(
-                Json.write(Map.of("brokers", broker.address(), "format", "debezium", "connector", connector)),
-                SourceSpec.Kafka.class);
+    /** As {@link #source}, with these settings of its kafka table, which name the connector. */
+    SourceSpec sourceWith(Map<String, Object> more, String name, Optional<String> rejects, String... tables) {
+        var settings = new HashMap<>(more);
+        settings.putAll(Map.of("brokers", broker.address(), "format", "debezium"));
+        SourceSpec.Kafka kafka = Json.read(Json.write(settings), SourceSpec.Kafka.class);
         return new SourceSpec(
                 Arrays.stream(tables).collect(Collectors.toMap(table -> table, table -> name + ".public." + table)),
                 rejects,

@@ -42,6 +42,11 @@ final class Upstream implements AutoCloseable {
         return jdbcUrl.substring("jdbc:".length(), jdbcUrl.indexOf('?'));
     }
 
+    /** For a source that follows it through a connector. */
+    Map<String, String> login() {
+        return Map.of("url", url(), "user", "postgres");
+    }
+
     /** Follows the tables of these names into tables of the same names. */
     SourceSpec source(Optional<String> rejects, String... tables) {
         Map<String, String> names = Arrays.stream(tables).collect(Collectors.toMap(name -> name, name -> name));

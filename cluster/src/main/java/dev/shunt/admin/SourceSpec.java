@@ -1,5 +1,6 @@
 package dev.shunt.admin;
 
+import dev.shunt.value.Since;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +88,39 @@ public record SourceSpec(
             require(user != null && publication != null, "postgres needs a user and a publication");
             require(passwordEnv.isEmpty() || passwordFile.isEmpty(), "give password-env or password-file, not both");
         }
+
+        public Login login() {
+            return new Login(url, user, passwordEnv, passwordFile, sslMode, sslRootCert);
+        }
+    }
+
+    /** To a database. Its settings are as for {@link Postgres}. */
+    public record Login(
+            String url,
+            String user,
+            Optional<String> passwordEnv,
+            Optional<String> passwordFile,
+            Optional<String> sslMode,
+            Optional<String> sslRootCert) {
+        private static final Pattern MYSQL_URL = Pattern.compile("mysql://[\\w.:\\[\\]-]+");
+        private static final List<String> MYSQL_SSL_MODES = List.of("disable", "require", "verify-ca", "verify-full");
+
+        public Login {
+            require(
+                    url != null
+                            && (Postgres.URL.matcher(url).matches()
+                                    || MYSQL_URL.matcher(url).matches()),
+                    "the origin's url must be postgresql://HOST:PORT/DATABASE or mysql://HOST:PORT, with no user, password or parameters");
+            require(user != null, "the origin needs a user");
+            require(passwordEnv.isEmpty() || passwordFile.isEmpty(), "give password-env or password-file, not both");
+            require(
+                    !url.startsWith("mysql:") || sslMode.stream().allMatch(MYSQL_SSL_MODES::contains),
+                    "for MySQL, ssl-mode must be one of " + String.join(", ", MYSQL_SSL_MODES));
+        }
+
+        public boolean namesPostgres() {
+            return url.startsWith("postgresql:");
+        }
     }
 
     /**
@@ -94,6 +128,7 @@ public record SourceSpec(
      *
      * @param connector Debezium's: its address in Kafka Connect, or a file with its configuration
      * @param follows in place of a connector. The tables then promise only what the topics' records say
+     * @param origin a read-only login to the connector's database
      */
     public record Kafka(
             String brokers,
@@ -104,7 +139,8 @@ public record SourceSpec(
             Optional<Decimals> decimals,
             Optional<Timestamps> timestamps,
             Optional<String> connector,
-            Optional<Follows> follows) {
+            Optional<Follows> follows,
+            @Since(5) Optional<Login> origin) {
         /** It leaves out a user and a password. */
         private static final Pattern CONNECTOR =
                 Pattern.compile("https?://[^/@?#\\s]+(/[^@?#\\s]*)?/connectors/[^/?#\\s]+|/.+");
@@ -112,6 +148,7 @@ public record SourceSpec(
         public Kafka {
             require(brokers != null && format != null, "kafka needs brokers and a format");
             require(connector.isEmpty() || follows.isEmpty(), "give connector or follows, not both");
+            require(origin.isEmpty() || connector.isPresent(), "only a source with a connector has an origin");
             require(
                     connector.stream().allMatch(CONNECTOR.asMatchPredicate()),
                     "connector must be http://HOST:PORT/connectors/NAME, with no user, password or parameters, or a file's absolute path");
@@ -132,7 +169,15 @@ public record SourceSpec(
                 Optional<String> propertiesFile,
                 Optional<Decimals> decimals,
                 Optional<Timestamps> timestamps) {
-            this(brokers, format, propertiesFile, decimals, timestamps, Optional.empty(), Optional.of(Follows.TOPIC));
+            this(
+                    brokers,
+                    format,
+                    propertiesFile,
+                    decimals,
+                    timestamps,
+                    Optional.empty(),
+                    Optional.of(Follows.TOPIC),
+                    Optional.empty());
         }
     }
 

@@ -4,6 +4,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.sources.compare.OriginTables;
 import dev.shunt.sources.connector.ConnectorCheck;
 import dev.shunt.sources.postgres.PostgresReader;
 import dev.shunt.sources.sink.ColumnMatcher;
@@ -41,8 +42,8 @@ final class OriginChecks {
                                     .map(TableDefinition::fields)
                                     .equals(Optional.of(table.fields())))
                     .toList();
-            if (isChanged && ConnectorCheck.of(spec, tables, featureLevel) instanceof ConnectorCheck.Failed failed) {
-                return Optional.of(failed.why());
+            if (isChanged && spec.kafka().isPresent()) {
+                return refusalOfConnector(spec, tables);
             }
             var matchers = new TreeMap<String, ColumnMatcher>();
             tables.forEach(table -> matchers.put(spec.tables().get(table.name()), ColumnMatcher.of(spec, table)));
@@ -55,6 +56,15 @@ final class OriginChecks {
             // The planner tells of a mistake in the SQL, and better.
             return Optional.empty();
         }
+    }
+
+    private Optional<String> refusalOfConnector(SourceSpec spec, List<TableDefinition> tables) {
+        Optional<String> refusal = switch (ConnectorCheck.of(spec, tables, featureLevel)) {
+            case ConnectorCheck.Failed failed -> Optional.of(failed.why());
+            case ConnectorCheck.Passed passed -> ConnectorCheck.lackOfLogin(spec, passed.settings(), featureLevel);
+            case ConnectorCheck.Unknown _ -> ConnectorCheck.lackOfLogin(spec, Optional.empty(), featureLevel);
+        };
+        return refusal.or(() -> spec.kafka().flatMap(SourceSpec.Kafka::origin).flatMap(OriginTables::refusalOf));
     }
 
     /** A new column is filled before the swap, and so under the declaration that is live until then. */

@@ -57,4 +57,25 @@ public sealed interface ConnectorCheck {
                                 "its kafka table must name its connector, as connector = \"http://HOST:8083/connectors/NAME\" or"
                                         + " a file with the configuration, or else say follows = \"topic\"; see docs/sources.md");
     }
+
+    /**
+     * Why a source cannot look at its connector's origin. That says nothing against the records so far, so it is no {@link Failed}.
+     *
+     * @param settings as in {@link Passed}
+     */
+    static Optional<String> lackOfLogin(SourceSpec spec, Optional<Map<String, String>> settings, int level) {
+        Optional<SourceSpec.Login> login = spec.kafka().flatMap(SourceSpec.Kafka::origin);
+        if (login.isPresent()) {
+            return settings.map(known -> known.get("connector.class").contains("Postgres"))
+                    .filter(isPostgres -> isPostgres != login.get().namesPostgres())
+                    .map(isPostgres -> "its origin must be the server that its connector reads, as url = "
+                            + (isPostgres ? "postgresql://HOST:PORT/DATABASE" : "mysql://HOST:PORT"));
+        }
+        return spec.kafka()
+                .filter(kafka -> !kafka.followsOnlyTopics() && level > Demands.EARLIER_LEVEL)
+                .map(
+                        _ ->
+                                "it needs a read-only login to its connector's database, as some lost changes show in no record;"
+                                        + " add [sources.NAME.kafka.origin] with url, user and password-file to shunt.toml, as in docs/sources.md, and apply that");
+    }
 }

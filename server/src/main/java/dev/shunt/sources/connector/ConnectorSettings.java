@@ -19,7 +19,7 @@ import java.util.TreeSet;
 
 /** A connector's configuration. It holds passwords, so no value of it, nor any text that was read for it, may reach a message. */
 final class ConnectorSettings {
-    /** They say where transactions end, whether a snapshot is whole, and which columns are sent. */
+    /** They say where transactions end, whether a snapshot is whole, and how changes are sent. */
     private static final List<String> FOR_READER = List.of(
             "connector.class",
             "topic.prefix",
@@ -27,8 +27,8 @@ final class ConnectorSettings {
             "signal.data.collection",
             "signal.enabled.channels",
             "topic.heartbeat.prefix",
-            "column.include.list",
-            "column.exclude.list");
+            "skip.messages.without.change",
+            "binary.handling.mode");
 
     private final Map<String, String> values;
 

@@ -102,7 +102,7 @@ final class Demands {
     /**
      * What must be done to a connector that is to feed this source. It repeats none of its values.
      *
-     * @param level the cluster's feature level. Nodes of level 4 take any other heartbeat than their own for a lapse
+     * @param level the cluster's feature level
      */
     static List<String> unmetBy(
             ConnectorSettings settings, SourceSpec source, List<TableDefinition> tables, int level) {
@@ -141,15 +141,9 @@ final class Demands {
         String query = HeartbeatQuery.of(settings.publication());
         String given =
                 settings.get(HEARTBEAT).orElse("").replaceAll("\\s+", " ").replaceFirst(" ?;$", "");
-        if (isPostgres
-                && !given.equals(query)
-                && (level > EARLIER_LEVEL || !given.equals(HeartbeatQuery.ofLevelFour(settings.publication())))) {
+        if (isPostgres && !given.equals(query)) {
             // A source's status has room only for the beginning of it.
-            unmet.add(
-                    level > EARLIER_LEVEL
-                            ? "as in docs/debezium-heartbeat.sql, set %s to \"%s\"".formatted(HEARTBEAT, query)
-                            : "set %s to \"%s\""
-                                    .formatted(HEARTBEAT, HeartbeatQuery.ofLevelFour(settings.publication())));
+            unmet.add("as in docs/debezium-heartbeat.sql, set %s to \"%s\"".formatted(HEARTBEAT, query));
         }
         return unmet;
     }

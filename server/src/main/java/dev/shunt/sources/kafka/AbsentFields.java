@@ -10,12 +10,13 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
  * Judges the records of one topic that lack a column's field. No record says why, so only a reading from the topic's beginning can
  * excuse one. Plain JSON is excused once any record has the field. Debezium's whole rows are if the origin added the column later,
- * with no default, as they are then NULL there too. A source that follows the origin learns that from the {@link TableFacts}, as the
- * connector may also have left the column out. One that follows only its topics goes by the records' schemas.
+ * with no default, as they are then NULL there too. The connector may also have left the column out, so a source that
+ * follows the origin asks that: see {@link #doubt}. One that follows only its topics goes by the records' schemas.
  */
 final class AbsentFields {
     /** A whole row that had or lacked some column. */
@@ -28,8 +29,7 @@ final class AbsentFields {
     private final Target target;
     private final ColumnMatcher matcher;
     private final String origin;
-    /** Present if the source follows the origin: the columns that no earlier reading has judged. */
-    private final Optional<List<String>> unjudged;
+    private final boolean followsOrigin;
 
     private boolean fromBeginning;
     /** By column, the earliest row that had it, and the latest that did not. */
@@ -41,11 +41,11 @@ final class AbsentFields {
 
     /** @param fromBeginning whether it will be shown all that the topic has, in a first reading or one after a reset or a new column */
     AbsentFields(Target target, String topic, boolean fromBeginning) {
-        this(target, topic, fromBeginning, Optional.empty());
+        this(target, topic, fromBeginning, false);
     }
 
-    AbsentFields(Target target, String topic, boolean fromBeginning, Optional<List<String>> unjudged) {
-        this.unjudged = unjudged;
+    AbsentFields(Target target, String topic, boolean fromBeginning, boolean followsOrigin) {
+        this.followsOrigin = followsOrigin;
         this.target = target;
         this.fromBeginning = fromBeginning;
         matcher = target.matcher();
@@ -109,6 +109,18 @@ final class AbsentFields {
         }
     }
 
+    /** Present if NULL has been taken for a column that records lack. Only the origin can tell if that is right. */
+    Optional<Doubt> doubt() {
+        return IntStream.range(0, lastWithout.length)
+                .filter(column -> followsOrigin && lastWithout[column] != null)
+                .mapToObj(target.columnNames()::get)
+                .findFirst()
+                .map(name -> new Doubt.OfNulls(("the older records of %1$s lack column %3$s of %2$s, as if the origin"
+                                + " added it with values or the connector left it out. If it had another name then, declare"
+                                + " columns.%2$s.%3$s = [\"%3$s\", \"NAME\"]")
+                        .formatted(origin, target.name(), name)));
+    }
+
     private Match note(Match match, JsonNode schema, long millis) {
         var sight = new Sight(millis, rows++, match.among(), false);
         for (int column = 0; column < firstWith.length; column++) {
@@ -144,14 +156,8 @@ final class AbsentFields {
     private boolean isExcused(int column) {
         Sight without = lastWithout[column];
         Sight with = firstWith[column];
-        if (unjudged.isPresent()) {
-            boolean wasAbsent = target.facts().wasAbsentAt(matcher, column, without.millis);
-            return with == null
-                    ? wasAbsent
-                    : without.millis <= with.millis
-                            && (wasAbsent
-                                    || !unjudged.get()
-                                            .contains(target.columnNames().get(column)));
+        if (followsOrigin) {
+            return with == null || without.millis <= with.millis;
         }
         // If another field went as this one came, that may have been its name.
 

@@ -2,11 +2,9 @@ package dev.shunt.sources.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
-import dev.shunt.sources.connector.ColumnLists;
 import dev.shunt.sources.postgres.HeartbeatQuery;
 import dev.shunt.sources.postgres.LoggedTable;
 import dev.shunt.sources.postgres.VisibleTransactions;
-import dev.shunt.sources.sink.TableFacts;
 import dev.shunt.sources.sink.Unreadable;
 import java.util.Base64;
 import java.util.HashMap;
@@ -15,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 import java.util.TreeSet;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
@@ -38,7 +35,6 @@ final class CatalogWatch extends SchemaWatch {
     /** It is null unless a snapshot holds the table. */
     private static final String NEWER = "newerThanSnapshot";
 
-    private final Map<String, String> connector;
     private final String publication;
     private final Documents contents = new Documents();
     /** Those that the catalog has shown and the stream has yet to bring, each with the place by which it must. */
@@ -57,18 +53,11 @@ final class CatalogWatch extends SchemaWatch {
 
     /** Whether the reading that belongs to the last complete snapshot has been passed, or may be lost. */
     private boolean isPastSnapshot;
-    /** By the origin's clock, when the last reading was made, whether it could be taken or not. */
-    private long readAtMillis;
 
     CatalogWatch(
-            String prefix,
-            Map<String, String> connector,
-            List<OriginTable> tables,
-            Snapshots snapshots,
-            Optional<Watched> start) {
+            String prefix, String publication, List<OriginTable> tables, Snapshots snapshots, Optional<Watched> start) {
         super(prefix, prefix + ".message", tables, snapshots, start);
-        this.connector = connector;
-        publication = connector.get("publication.name");
+        this.publication = publication;
         look = resumed(start, tables).flatMap(Watched::look);
     }
 
@@ -77,21 +66,6 @@ final class CatalogWatch extends SchemaWatch {
         if (end.isPresent() && !hasSeen(end.get())) {
             readWhile(() -> !hasSeen(end.get()), Long.MAX_VALUE);
         }
-    }
-
-    @Override
-    boolean readDefinitions() {
-        readWhile(this::awaitsDefinitions, Long.MAX_VALUE);
-        return !awaitsDefinitions();
-    }
-
-    private boolean awaitsDefinitions() {
-        return !areAllDescribed()
-                && !isPastSnapshot
-                && snapshots
-                        .lastComplete()
-                        .filter(report -> readAtMillis <= report.span().toMillis())
-                        .isPresent();
     }
 
     /** One that changes none of the tables, such as the last heartbeat's own, need not wait. */
@@ -122,16 +96,6 @@ final class CatalogWatch extends SchemaWatch {
             boolean isChecked = schema.isObject() && schema.equals(checkedSchemas.put(table, schema));
             if (!isChecked && !catalog.hasInOrder(AbsentFields.fieldsOf(row), known.altered())) {
                 spoil(table, "rows were written while columns had other names");
-            }
-            if (!isChecked
-                    && !known.knownFacts().addedAtMillis().isEmpty()
-                    && !catalog.columns().keySet().containsAll(AbsentFields.fieldsOf(row))) {
-                // A column that the next reading found to be new may have had that name until then.
-                TableFacts facts = known.knownFacts().withoutAddedSince(change.sentMillis());
-                describe(
-                        table,
-                        new Described(
-                                known.altered(), known.renamed(), known.catalog(), known.rank(), Optional.of(facts)));
             }
             catalog.mislabelled(row, known.altered())
                     .ifPresent(column -> spoil(table, "a label of column %s was renamed".formatted(column)));
@@ -188,7 +152,6 @@ final class CatalogWatch extends SchemaWatch {
         hasLostTrack = false;
         isOverdrawn = false;
         isPastSnapshot = false;
-        readAtMillis = 0;
     }
 
     @Override
@@ -216,12 +179,12 @@ final class CatalogWatch extends SchemaWatch {
         if (message.has("facts")) {
             message.path("facts").forEachEntry(open::put);
         } else if (openRank > rank) {
-            readAtMillis = payload.at("/source/ts_ms").asLong();
+
             hasLostTrack = message.path("previous").asLong() > rank
                     || message.path("tables").asInt() != open.size();
             if (!hasLostTrack) {
                 isPastSnapshot |= mayLackSnapshot() || snapshots.hasPartialBefore(record.timestamp());
-                take(message, payload.at("/source/lsn").asLong(), record.timestamp());
+                take(message, payload.at("/source/lsn").asLong());
                 isPastSnapshot |= open.values().stream().anyMatch(facts -> facts.hasNonNull(NEWER));
             }
         }
@@ -236,14 +199,14 @@ final class CatalogWatch extends SchemaWatch {
                 && look.get().visible.contains(Long.parseLong(end.transaction()));
     }
 
-    private void take(JsonNode reading, long lsn, long sentMillis) {
+    private void take(JsonNode reading, long lsn) {
         var unnamed = new HashSet<>(tables);
         open.forEach((name, facts) -> tableNamed(name).ifPresent(table -> {
             unnamed.remove(table);
-            compare(table, facts, lsn, sentMillis);
+            compare(table, facts, lsn);
         }));
         if (!reading.hasNonNull("previous")) {
-            unnamed.forEach(table -> compare(table, MissingNode.getInstance(), lsn, sentMillis));
+            unnamed.forEach(table -> compare(table, MissingNode.getInstance(), lsn));
         }
         long detached = reading.path("detached").asLong();
         long explained = reading.path("seenDetached").asLong()
@@ -269,7 +232,7 @@ final class CatalogWatch extends SchemaWatch {
                 Math.max(detached, explained)));
     }
 
-    private void compare(OriginTable table, JsonNode facts, long lsn, long sentMillis) {
+    private void compare(OriginTable table, JsonNode facts, long lsn) {
         Optional<Described> earlier = describedAs(table).or(() -> atSnapshot(table, facts));
         if (earlier.isEmpty() || earlier.get().rank() >= openRank) {
             return;
@@ -282,21 +245,9 @@ final class CatalogWatch extends SchemaWatch {
         LoggedTable later = catalog.after(facts);
         var altered = new TreeSet<>(earlier.get().altered());
         altered.addAll(catalog.columnsAlteredBefore(facts));
-        // Rows may have been written between the adding of a column and this reading, so the connector must have been
-        // sending it.
-        var added = new TreeMap<>(earlier.get().knownFacts().addedAtMillis());
-        String name = table.topic().name().substring(prefix.length() + 1);
-        catalog.nullColumnsAddedBefore(facts).stream()
-                .filter(column -> ColumnLists.letThrough(connector, name, column))
-                .forEach(column -> added.put(column, sentMillis));
         describe(
                 table,
-                new Described(
-                        later.allNamesOf(altered),
-                        Set.of(),
-                        Optional.of(later),
-                        openRank,
-                        Optional.of(LoggedTable.factsIn(facts, added))));
+                new Described(later.allNamesOf(altered), Set.of(), Optional.of(later), openRank, Optional.empty()));
     }
 
     /** Only a reading from while the snapshot held the table tells what its rows are of. */

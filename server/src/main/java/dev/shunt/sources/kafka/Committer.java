@@ -23,7 +23,8 @@ final class Committer {
             LogPoints uncounted,
             Snapshots.Seen snapshots,
             Optional<Resumes.Pause> pause,
-            SchemaWatch.Watched schema) {}
+            SchemaWatch.Watched schema,
+            OriginLook.Seen seen) {}
 
     private final Sink sink;
     private final List<OriginTable> tables;
@@ -32,12 +33,13 @@ final class Committer {
     private final Resumes resumes;
     private final SchemaWatch schema;
     private final Intake intake;
+    private final OriginLook look;
     /** Whether the sink has a part of a transaction. */
     private boolean isOpen;
     /** Empty while the source catches up. */
     private Optional<Whole> whole = Optional.empty();
 
-    private Offsets committed;
+    private volatile Offsets committed;
     private Map<TopicPartition, Long> committedOffsets = Map.of();
 
     Committer(
@@ -48,6 +50,7 @@ final class Committer {
             Resumes resumes,
             SchemaWatch schema,
             Intake intake,
+            OriginLook look,
             Offsets committed) {
         this.sink = sink;
         this.tables = tables;
@@ -56,6 +59,7 @@ final class Committer {
         this.resumes = resumes;
         this.schema = schema;
         this.intake = intake;
+        this.look = look;
         this.committed = committed;
     }
 
@@ -89,7 +93,8 @@ final class Committer {
                 ends.uncounted(),
                 snapshots.seen(),
                 resumes.unjudged(),
-                schema.state()));
+                schema.state(),
+                look.seen()));
     }
 
     /** All before the trouble is committed, and the sink drops the rest. */
@@ -122,6 +127,14 @@ final class Committer {
         return whole.filter(_ -> !isOpen).map(_ -> committed);
     }
 
+    /** Safe from any thread. */
+    Reach reach() {
+        return committed
+                .origin()
+                .map(origin -> new Reach(origin.commits(), origin.seen().flatMap(OriginLook.Seen::binlog)))
+                .orElse(Reach.NONE);
+    }
+
     /** How many offsets below these have not been committed. */
     long lag(Map<TopicPartition, Long> last) {
         return last.entrySet().stream()
@@ -143,6 +156,7 @@ final class Committer {
                         moment.uncounted,
                         moment.snapshots,
                         moment.pause,
-                        Optional.of(moment.schema))));
+                        Optional.of(moment.schema),
+                        Optional.of(moment.seen))));
     }
 }

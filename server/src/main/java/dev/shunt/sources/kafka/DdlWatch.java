@@ -18,9 +18,11 @@ final class DdlWatch extends SchemaWatch {
     private final Map<String, Described> known;
 
     private final long knownBelow;
+    private final OriginLook look;
 
-    DdlWatch(String prefix, List<OriginTable> tables, Snapshots snapshots, Optional<Watched> start) {
+    DdlWatch(String prefix, List<OriginTable> tables, Snapshots snapshots, Optional<Watched> start, OriginLook look) {
         super(prefix, prefix, tables, snapshots, start);
+        this.look = look;
         known = start.map(Watched::tables).orElse(Map.of());
         knownBelow = start.map(watched -> watched.topic().next().get(0)).orElse(0L);
     }
@@ -28,6 +30,11 @@ final class DdlWatch extends SchemaWatch {
     @Override
     void readFor(Optional<Ends.End> end) {
         readWhile(() -> true, end.map(Ends.End::sentMillis).orElse(Long.MAX_VALUE));
+        look.binlog().ifPresent(binlog -> {
+            // A connector that has crashed sends it after the transactions that follow it.
+            readWhile(binlog::awaitsDdl, Long.MAX_VALUE);
+            snapshots.next().ifPresent(_ -> binlog.forgetDdl());
+        });
     }
 
     @Override
@@ -58,6 +65,12 @@ final class DdlWatch extends SchemaWatch {
         }
         var ddl = new MySqlDdl(event.path("ddl").asText());
         boolean isOfSnapshot = !event.at("/source/snapshot").asText("false").equals("false");
+        look.binlog().ifPresent(binlog -> {
+            binlog.noteDdl(event.path("source"));
+            if (isOfSnapshot && isDefinition(event)) {
+                binlog.noteSnapshot(event.path("source"));
+            }
+        });
         Set<OriginTable> named = tablesIn(event);
         String affected = event.path("databaseName").asText();
         for (OriginTable table : tables) {
@@ -82,7 +95,7 @@ final class DdlWatch extends SchemaWatch {
                                     0,
                                     Optional.of(MySqlFacts.atSnapshot(ddl, columnsIn(event, table)))));
                 }
-            } else if ((named.contains(table) && !follow(table, ddl, columnsIn(event, table), record.timestamp()))
+            } else if ((named.contains(table) && !follow(table, ddl, columnsIn(event, table)))
                     || (ddl.dropsDatabase() && name.equalsIgnoreCase(Ends.topicOf(prefix, affected + "." + parts[1])))
                     || ddl.moves(parts[0], parts[1], affected)) {
                 spoil(
@@ -103,13 +116,13 @@ final class DdlWatch extends SchemaWatch {
                         .isPresent();
     }
 
-    private boolean follow(OriginTable table, MySqlDdl ddl, JsonNode columns, long sentMillis) {
+    private boolean follow(OriginTable table, MySqlDdl ddl, JsonNode columns) {
         Optional<Described> earlier = describedAs(table);
         var altered = new TreeSet<>(earlier.map(Described::altered).orElse(Set.of()));
         var renamed = new TreeSet<>(earlier.map(Described::renamed).orElse(Set.of()));
         boolean keepsRows = ddl.keepsRows(altered, renamed);
         earlier.ifPresent(known -> {
-            TableFacts facts = MySqlFacts.after(known.facts(), ddl, columns, sentMillis);
+            TableFacts facts = MySqlFacts.after(known.facts(), ddl, columns);
             if (ddl.retypesAColumn()) {
                 altered.addAll(MySqlFacts.generatedIn(facts));
             }

@@ -46,6 +46,17 @@ final class MySqlDdl {
     private static final Pattern CREATE = Pattern.compile("CREATE [^(]*\\( (.*)");
     private static final Pattern GENERATED = Pattern.compile("(\\S+) .* AS \\( .*");
 
+    private static final String NAMED = " (?:(\\S+) \\. )?(\\S+)";
+    private static final Pattern ALTERED_TABLE = Pattern.compile("^ALTER(?: ONLINE)? TABLE" + NAMED);
+    private static final Pattern TRUNCATED_TABLE = Pattern.compile("^TRUNCATE(?: TABLE\\b)?+" + NAMED);
+    /** Of a write to several tables, the first may only be read. */
+    private static final List<Pattern> WRITTEN_TABLE = Stream.of(
+                    "^(?:INSERT|REPLACE)%s(?: INTO)?+%s",
+                    "^UPDATE%s%s(?: AS)?(?: \\S+)? SET ", "^DELETE%s FROM%s", "^LOAD DATA .*?%s INTO TABLE%s")
+            .map(form -> Pattern.compile(
+                    form.formatted("(?: (?:LOW_PRIORITY|HIGH_PRIORITY|DELAYED|QUICK|IGNORE)\\b)*+", NAMED)))
+            .toList();
+
     /** In capitals, with a space between tokens. A quoted name has a backtick before it, and NUL for each space. */
     private final String text;
 
@@ -103,14 +114,36 @@ final class MySqlDdl {
                 : HARMLESS.matcher(text).matches();
     }
 
+    /**
+     * Whether it surely alters, drops or renames this table.
+     *
+     * @param table with its database
+     * @param current the session's database
+     */
+    boolean redefines(String table, String current) {
+        return names(ALTERED_TABLE, table, current)
+                || (text.matches("(RENAME|DROP) TABLES? .*") && names(MOVED_TABLE, table, current));
+    }
+
+    /** Whether it is no DDL, but surely a write to this table. The parameters are as for {@link #redefines}. */
+    boolean writesTo(String table, String current) {
+        return WRITTEN_TABLE.stream().anyMatch(form -> names(form, table, current));
+    }
+
+    boolean truncates(String table, String current) {
+        return names(TRUNCATED_TABLE, table, current);
+    }
+
+    private boolean names(Pattern form, String table, String current) {
+        return form.matcher(text)
+                .results()
+                .anyMatch(named ->
+                        isSame(table, (named.group(1) == null ? current : nameIn(named, 1)) + "." + nameIn(named, 2)));
+    }
+
     /** Those of a {@code CREATE TABLE}. */
     Set<String> generatedColumns() {
         return namesIn(CREATE, GENERATED);
-    }
-
-    /** It leaves out those that it adds only if they do not exist. */
-    Set<String> addedColumns() {
-        return text.contains(" IF NOT EXISTS ") ? Set.of() : namesIn(ALTER, ADD);
     }
 
     /** The server then computes the generated columns again, and logs no row. */

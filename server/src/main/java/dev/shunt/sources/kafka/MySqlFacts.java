@@ -5,7 +5,6 @@ import dev.shunt.sources.sink.TableFacts;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -20,25 +19,15 @@ final class MySqlFacts {
     private MySqlFacts() {}
 
     static TableFacts atSnapshot(MySqlDdl creation, JsonNode columns) {
-        return of(columns, creation.generatedColumns(), Map.of());
+        return of(columns, creation.generatedColumns());
     }
 
     /** @param earlier empty if they were not kept. Any column may then be generated */
-    static TableFacts after(Optional<TableFacts> earlier, MySqlDdl ddl, JsonNode columns, long sentMillis) {
+    static TableFacts after(Optional<TableFacts> earlier, MySqlDdl ddl, JsonNode columns) {
         var generated = new TreeSet<>(earlier.map(MySqlFacts::generatedIn)
                 .orElseGet(() -> columns.valueStream().map(MySqlFacts::nameOf).collect(Collectors.toSet())));
         generated.addAll(ddl.newNamesOf(generated));
-        var added = new TreeMap<>(earlier.orElse(TableFacts.NONE).addedAtMillis());
-        // The connector may send a statement again.
-        ddl.addedColumns().forEach(column -> added.putIfAbsent(column, sentMillis));
-        // A record of the very millisecond in which a column was added may have a value under its first name.
-        earlier.orElse(TableFacts.NONE)
-                .addedAtMillis()
-                .forEach((column, millis) ->
-                        ddl.newNamesOf(Set.of(column)).forEach(name -> added.putIfAbsent(name, millis - 1)));
-        return columns.isEmpty() && earlier.isPresent()
-                ? new TableFacts(List.of(), earlier.get().traits(), added)
-                : of(columns, generated, added);
+        return columns.isEmpty() && earlier.isPresent() ? earlier.get() : of(columns, generated);
     }
 
     static Set<String> generatedIn(TableFacts facts) {
@@ -47,7 +36,7 @@ final class MySqlFacts {
                 .collect(Collectors.toSet());
     }
 
-    private static TableFacts of(JsonNode columns, Set<String> generated, Map<String, Long> added) {
+    private static TableFacts of(JsonNode columns, Set<String> generated) {
         var traits = new TreeMap<String, Set<TableFacts.Trait>>();
         generated.forEach(column -> traits.put(column, EnumSet.of(TableFacts.Trait.GENERATED)));
         for (JsonNode column : columns) {
@@ -56,7 +45,7 @@ final class MySqlFacts {
                         .add(TableFacts.Trait.TEXT);
             }
         }
-        return new TableFacts(List.of(), traits, added);
+        return new TableFacts(List.of(), traits);
     }
 
     private static String nameOf(JsonNode column) {

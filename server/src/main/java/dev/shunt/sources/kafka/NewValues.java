@@ -43,8 +43,7 @@ final class NewValues implements UnfilledRows, AutoCloseable {
         columns = target.hiddenColumns();
         values = scratch.get();
         latest = new LatestRecords(scratch.get());
-        absent = new AbsentFields(
-                target, topic.name(), true, Optional.of(target.hiddenNames()).filter(_ -> !spec.followsOnlyTopics()));
+        absent = new AbsentFields(target, topic.name(), true, !spec.followsOnlyTopics());
         decoder = new RecordDecoder(spec, target, absent, false);
         rowIds = new RowIds(topic.name(), topic.id());
         snapshot = position.origin().flatMap(origin -> origin.snapshots().complete());
@@ -79,6 +78,11 @@ final class NewValues implements UnfilledRows, AutoCloseable {
     /** For when it has taken all the records that the table has. */
     void endReading() {
         absent.endReading();
+    }
+
+    /** See {@link AbsentFields#doubt}. */
+    Optional<Doubt> doubt() {
+        return absent.doubt();
     }
 
     @Override

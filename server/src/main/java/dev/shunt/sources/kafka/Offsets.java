@@ -1,6 +1,7 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.sources.sink.Target;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -75,8 +76,10 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
             LogPoints uncounted,
             Snapshots.Seen snapshots,
             Optional<Resumes.Pause> pause,
-            Optional<SchemaWatch.Watched> schema) {
+            Optional<SchemaWatch.Watched> schema,
+            @Since(5) Optional<OriginLook.Seen> seen) {
         Origin {
+            seen = Objects.requireNonNullElse(seen, Optional.empty());
             schema = Objects.requireNonNullElse(schema, Optional.empty());
             pause = Objects.requireNonNullElse(pause, Optional.empty());
         }

@@ -52,6 +52,9 @@ final class OriginReader {
     private final Intake intake;
     private final Committer committer;
     private final Liveness liveness;
+    private final OriginLook look;
+    private final OriginLook.Seen lookStart;
+    private final Proof proof;
     /** Those that have no position, until the source has caught up. */
     private final List<OriginTable> newcomers = new ArrayList<>();
     /** While the tables that are read again have not come up to the others, where those stand. */
@@ -59,6 +62,12 @@ final class OriginReader {
     /** Where the topic of transactions ended as the source began to catch up. */
     private Optional<Long> catchingUpTo = Optional.empty();
 
+    /** From when it begins to catch up until that has been committed. */
+    private boolean isCopyPending;
+    /** The heartbeat's reading after which it last looked at the catalog itself. */
+    private Optional<CatalogWatch.Look> lookedAfter = Optional.empty();
+
+    private long reportDueAt = System.nanoTime();
     private boolean isInSnapshot;
     private Optional<String> awaited = Optional.empty();
 
@@ -97,9 +106,12 @@ final class OriginReader {
         ends = openEnds(origin);
         resumes = new Resumes(origin.flatMap(Offsets.Origin::pause), notifications.restarts());
         Optional<SchemaWatch.Watched> watched = origin.flatMap(Offsets.Origin::schema);
+        look = new OriginLook(spec, sink, connector, tables);
+        proof = new Proof(look, tables, this::work, this::reportIfDue);
+        lookStart = origin.flatMap(Offsets.Origin::seen).orElse(OriginLook.Seen.NOTHING);
         schema = isPostgres
-                ? new CatalogWatch(prefix, connector, tables, snapshots, watched)
-                : new DdlWatch(prefix, tables, snapshots, watched);
+                ? new CatalogWatch(prefix, connector.get("publication.name"), tables, snapshots, watched)
+                : new DdlWatch(prefix, tables, snapshots, watched, look);
         intake = new Intake(
                 clients.consumer(),
                 clients.admin(),
@@ -109,7 +121,7 @@ final class OriginReader {
                                 tables.stream().map(OriginTable::topic))
                         .toList(),
                 sink::currentAtMillis);
-        committer = new Committer(sink, tables, ends, snapshots, resumes, schema, intake, committed);
+        committer = new Committer(sink, tables, ends, snapshots, resumes, schema, intake, look, committed);
     }
 
     private void add(SourceSpec.Kafka spec, Target target, Optional<Offsets.Topic> position, Holes holes) {
@@ -123,14 +135,24 @@ final class OriginReader {
                 target,
                 start.orElseGet(() -> Offsets.Topic.unread(topic, "")),
                 start.isEmpty(),
-                position.isEmpty() ? target.columnNames() : sink.addedColumns(target),
                 holes,
                 snapshots,
                 overlap,
-                (table, change) -> schema.note(table, change)));
+                this::note));
         if (position.isEmpty()) {
             newcomers.add(tables.getLast());
         }
+    }
+
+    private void note(OriginTable table, Change change) {
+        schema.note(table, change);
+        look.binlog().ifPresent(binlog -> {
+            if (snapshots.isOfLastComplete(change)) {
+                binlog.noteSnapshot(change.source());
+            } else {
+                binlog.note(table, change);
+            }
+        });
     }
 
     private String transactionTopic() {
@@ -156,6 +178,7 @@ final class OriginReader {
     /** Ends only by throwing. */
     void follow() {
         try {
+            look.begin(lookStart);
             intake.beginRound();
             if (lapse().isPresent() || tables.stream().anyMatch(OriginTable::isReadAgain)) {
                 beginCatchingUp();
@@ -165,12 +188,9 @@ final class OriginReader {
                 committer.commit();
             }
             while (true) {
-                report();
-                long start = System.nanoTime();
-                while (System.nanoTime() - start < TICK.toNanos()) {
-                    work();
-                }
-                committer.commit();
+                reportIfDue();
+                work();
+                proof.runIfDue();
             }
         } catch (InterruptedException e) {
             throw new InterruptException(e);
@@ -186,6 +206,7 @@ final class OriginReader {
             }
             throw halt;
         } finally {
+            look.close();
             overlap.close();
         }
     }
@@ -201,6 +222,9 @@ final class OriginReader {
             throw Halt.stopped("topic %s has lost records that were not yet read; %s"
                     .formatted(transactionTopic(), OriginTable.TAKE_A_SNAPSHOT));
         }
+        look.abandonComparisons();
+        proof.startOver();
+        isCopyPending = true;
         catchingUpTo = Optional.of(end);
         tables.forEach(OriginTable::beginCatchingUp);
     }
@@ -213,7 +237,10 @@ final class OriginReader {
             committer.commit();
         }
         if (step == Step.NEEDS_A_ROUND && fills.isDue()) {
-            committer.commitAll().ifPresent(fills::step);
+            committer
+                    .commitAll()
+                    .ifPresent(position ->
+                            fills.step(position, (table, doubt) -> look.hasProvedFill(table, doubt, committer::reach)));
         }
         if (step != Step.MADE) {
             intake.fill(step == Step.NEEDS_A_ROUND);
@@ -348,6 +375,9 @@ final class OriginReader {
                         .formatted(table.topic().name(), end.transaction()));
             }
         }
+        if (awaitsBinlog()) {
+            return Step.NEEDS_A_ROUND;
+        }
         requireNothingDropped(end);
         schema.pass(end);
         awaited = Optional.empty();
@@ -359,6 +389,16 @@ final class OriginReader {
         boolean isRecent = catchingUpTo.filter(last -> end.offset() >= last).isPresent();
         endTransaction(isCounted && (isRecent || catchingUpTo.isEmpty()));
         return Step.MADE;
+    }
+
+    /** What cannot land anyway does not wait. */
+    private boolean awaitsBinlog() {
+        Optional<String> reason = look.binlog()
+                .flatMap(binlog -> binlog.judgeTaken(
+                        catchingUpTo.isEmpty() && tables.stream().noneMatch(OriginTable::isExcusedFromCounts)))
+                .filter(_ -> tables.stream().noneMatch(OriginTable::isSpoilt));
+        awaited = reason.or(() -> awaited);
+        return reason.isPresent();
     }
 
     private void requireNothingDropped(Ends.End end) {
@@ -389,6 +429,9 @@ final class OriginReader {
 
     /** Nothing of this round is left, but changes whose transactions have not ended. */
     private Step rest() {
+        if (awaitsBinlog()) {
+            return Step.NEEDS_A_ROUND;
+        }
         awaited = tables.stream()
                 .filter(table -> table.changes().first(_ -> true).isPresent())
                 .findFirst()
@@ -404,6 +447,9 @@ final class OriginReader {
             awaited = Optional.of(schema.awaited());
         }
         endTransaction(true);
+        if (catchingUpTo.isEmpty()) {
+            look.binlog().ifPresent(BinlogWatch::judgeUnsendable);
+        }
         return Step.NEEDS_A_ROUND;
     }
 
@@ -456,6 +502,7 @@ final class OriginReader {
         ends.startOver();
         resumes.startOver();
         schema.startOver();
+        look.binlog().ifPresent(BinlogWatch::startOver);
         liveness.pass(report);
         tables.forEach(OriginTable::beginSnapshot);
         if (report.outcome() == Outcome.ABANDONED) {
@@ -537,15 +584,32 @@ final class OriginReader {
             tables.forEach(OriginTable::endCatchingUp);
         }
         tables.forEach(OriginTable::endTransaction);
+        catchingUpTo = Optional.empty();
+        if (!schema.look().equals(lookedAfter)) {
+            lookedAfter = schema.look();
+            look.atCatalog();
+        }
+        if (proof.holdsBack(new Reach(ends.commits(), look.seen().binlog()))) {
+            committer.keepOpen();
+            return;
+        }
         committer.markWhole();
-        if (catchingUpTo.isPresent()) {
-            catchingUpTo = Optional.empty();
+        if (isCopyPending) {
+            isCopyPending = false;
             committer.commit();
         }
     }
 
     private boolean isCopying() {
-        return catchingUpTo.isPresent() || snapshots.next().isPresent();
+        return isCopyPending || snapshots.next().isPresent();
+    }
+
+    private void reportIfDue() {
+        if (System.nanoTime() - reportDueAt >= 0) {
+            committer.commit();
+            report();
+            reportDueAt = System.nanoTime() + TICK.toNanos();
+        }
     }
 
     private void report() {
@@ -567,7 +631,8 @@ final class OriginReader {
                 awaited.orElse(last.size() + " partitions")
                         + (absent.isEmpty() ? "" : "; no topic yet: " + absent)
                         + fills.describe()
-                        + (isCopying() ? "" : liveness.describe()),
+                        + proof.describe()
+                        + (isCopying() ? "" : liveness.describe() + look.review(committer::reach)),
                 Optional.of(committer.lag(last)));
     }
 }

@@ -44,6 +44,7 @@ final class OriginTable {
     private boolean isReadAgain;
 
     private Optional<Halt> flaw = Optional.empty();
+    private Optional<Doubt> doubt = Optional.empty();
     /** How many it has had of the last complete snapshot. */
     private long snapshotRows;
     /** About how many rows the changes since the last complete snapshot began have left, committed or not. */
@@ -51,17 +52,13 @@ final class OriginTable {
     /** Whether there were any as that snapshot began. */
     private boolean hadRows;
 
-    /**
-     * @param isReadAgain whether its rows are replaced by what the topic has
-     * @param newColumns those that it has not followed from this topic so far
-     */
+    /** @param isReadAgain whether its rows are replaced by what the topic has */
     OriginTable(
             SourceSpec.Kafka spec,
             Sink sink,
             Target target,
             Offsets.Topic start,
             boolean isReadAgain,
-            List<String> newColumns,
             Holes holes,
             Snapshots snapshots,
             SnapshotOverlap overlap,
@@ -74,7 +71,7 @@ final class OriginTable {
         this.holes = holes;
         this.snapshots = snapshots;
         topic = isReadAgain ? new TopicLanes(start, Long.MAX_VALUE) : new TopicLanes(start);
-        absent = new AbsentFields(target, start.name(), isReadAgain, Optional.of(newColumns));
+        absent = new AbsentFields(target, start.name(), isReadAgain, true);
         var decoder = new RecordDecoder(spec, target, absent, false);
         writer = new RowWriter(sink, target, decoder, holes, topic::rowIds);
         changes = new TableChanges(topic, decoder, !target.hasRowId(), holes, this::stage, this::spoil);
@@ -107,6 +104,7 @@ final class OriginTable {
     void beginCatchingUp() {
         if (isReadAgain && !isCatchingUp) {
             sink.replace(target);
+            doubt(new Doubt.OfACopy());
         }
         isCatchingUp = true;
     }
@@ -122,6 +120,7 @@ final class OriginTable {
         } else if (flaw.isPresent()) {
             throw flaw.get();
         }
+        absent.doubt().filter(_ -> isReadAgain).ifPresent(this::doubt);
         isCatchingUp = false;
         isReadAgain = false;
     }
@@ -140,6 +139,7 @@ final class OriginTable {
         flaw = Optional.empty();
         absent.forgetRows();
         sink.replace(target);
+        doubt = Optional.of(new Doubt.OfACopy());
         hadRows |= rowsLeft > 0;
         rowsLeft = 0;
     }
@@ -185,9 +185,32 @@ final class OriginTable {
         }
     }
 
+    void doubt(Doubt why) {
+        doubt = Optional.of(doubt.orElse(why).and(why));
+    }
+
+    boolean isInDoubt() {
+        return doubt.isPresent();
+    }
+
+    /** For the one who is to settle it. */
+    Optional<Doubt> takeDoubt() {
+        Optional<Doubt> taken = doubt;
+        doubt = Optional.empty();
+        return taken;
+    }
+
     /** For what a new snapshot mends. */
     void spoil(String why) {
         spoil(Halt.stopped(why + "; " + TAKE_A_SNAPSHOT));
+    }
+
+    /** The same, on evidence that a later run may no longer find. */
+    void spoilForGood(String why) {
+        if (!isCatchingUp) {
+            throw Halt.untilReset(List.of(topic.name()), why + "; " + TAKE_A_SNAPSHOT);
+        }
+        spoil(why);
     }
 
     private void spoil(Halt why) {

@@ -25,18 +25,14 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
      * @param altered the columns whose values the topic does not tell
      * @param renamed the names that MySQL's columns have given up
      * @param rank that of the {@link CatalogWatch.Look} which gave {@code catalog}
-     * @param facts empty in a position that a node of feature level 4 has written
+     * @param facts MySQL's, unless it is a position that a node of feature level 4 has written
      */
     record Described(
             Set<String> altered,
             Set<String> renamed,
             Optional<LoggedTable> catalog,
             long rank,
-            @Since(5) Optional<TableFacts> facts) {
-        TableFacts knownFacts() {
-            return facts.orElse(TableFacts.NONE);
-        }
-    }
+            @Since(5) Optional<TableFacts> facts) {}
 
     final List<OriginTable> tables;
     final String prefix;
@@ -61,8 +57,7 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
         described
                 .keySet()
                 .retainAll(tables.stream().map(table -> table.topic().name()).toList());
-        tables.forEach(
-                table -> describedAs(table).ifPresent(known -> table.target().learn(known.knownFacts())));
+        tables.forEach(table -> describedAs(table).flatMap(Described::facts).ifPresent(table.target()::learn));
         topic = resumed(start, tables)
                 .map(known -> new TopicLanes(known.topic))
                 .orElseGet(() -> new TopicLanes(Offsets.Topic.unread(name, ""), Long.MAX_VALUE));
@@ -81,7 +76,9 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
      * Reads as far as the tables' definitions at the last complete snapshot, without which its rows cannot be judged. False while they may
      * yet come.
      */
-    abstract boolean readDefinitions();
+    boolean readDefinitions() {
+        return true;
+    }
 
     /** False while nothing shows that the schema was unchanged before this transaction. */
     boolean admits(Ends.End end) {
@@ -114,7 +111,7 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
     /** For a complete snapshot. */
     void startOver() {
         described = Map.of();
-        tables.forEach(table -> table.target().learn(TableFacts.NONE));
+
         state = Optional.empty();
     }
 
@@ -143,7 +140,7 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
                 table.spoil(whyUndescribed(table));
                 continue;
             }
-            requireKeyInLog(table, describedAs(table).orElseThrow());
+
             for (String column : describedAs(table).orElseThrow().altered) {
                 if (table.target().matcher().find(List.of(column)).uses(column)) {
                     spoil(
@@ -196,25 +193,12 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
     }
 
     final void describe(OriginTable table, Described now) {
-        describedAs(table).ifPresent(earlier -> requireKeyInLog(table, earlier));
+
         described = new TreeMap<>(described);
         described.put(table.topic().name(), now);
         state = Optional.empty();
         areColumnsChecked = false;
-        table.target().learn(now.knownFacts());
-    }
-
-    private static void requireKeyInLog(OriginTable table, Described known) {
-        known.knownFacts()
-                .identityWithoutKeyOf(table.target())
-                .ifPresent(identity -> table.spoil(
-                        ("the key of %s is (%s), but the origin's log names a row by (%s), so Debezium sends wrong keys;"
-                                        + " give it the origin's primary key, and set REPLICA IDENTITY"
-                                        + " DEFAULT or FULL for the table and its partitions there")
-                                .formatted(
-                                        table.target().name(),
-                                        String.join(", ", table.target().keyNames()),
-                                        String.join(", ", identity))));
+        now.facts.ifPresent(table.target()::learn);
     }
 
     /** @param name with its schema or database */

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -53,11 +54,15 @@ final class TopicFill implements AutoCloseable {
                 target.name());
     }
 
-    /** The sink has nothing beyond this position, which it has committed. */
-    void step(Offsets position) {
+    /**
+     * The sink has nothing beyond this position, which it has committed.
+     *
+     * @param isProved whether the committed rows have been found equal to the origin's. It is asked until they have
+     */
+    void step(Offsets position, BiPredicate<Target, Doubt> isProved) {
         long until = System.nanoTime() + STEP.toNanos();
         if (rows.isPresent()) {
-            write(rows.get(), until, position);
+            write(rows.get(), until, position, isProved);
         } else if (readUpTo(position.tables().get(target.id()), until)) {
             values.endReading();
             rows = Optional.of(sink.scanToFill(target, values));
@@ -66,7 +71,7 @@ final class TopicFill implements AutoCloseable {
         }
     }
 
-    private void write(RowCursor table, long until, Offsets position) {
+    private void write(RowCursor table, long until, Offsets position, BiPredicate<Target, Doubt> isProved) {
         while (!hasWrittenAll && !sink.isDue() && System.nanoTime() - until < 0) {
             Object[] row = table.next();
             hasWrittenAll = row == null;
@@ -75,7 +80,11 @@ final class TopicFill implements AutoCloseable {
             }
         }
         // Compaction may have taken a row's record in favour of one that the stream had yet to bring.
-        boolean isDone = hasWrittenAll && sink.currentAtMillis() >= alignedAtMillis;
+        boolean isDone = hasWrittenAll
+                && sink.currentAtMillis() >= alignedAtMillis
+                && values.doubt()
+                        .map(doubt -> !sink.hasPending() && isProved.test(target, doubt))
+                        .orElse(true);
         if (isDone) {
             sink.endFill(target);
         }

@@ -6,6 +6,7 @@ import dev.shunt.sources.sink.Target;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Optional;
+import java.util.function.BiPredicate;
 
 /** The tables of one run whose hidden columns are being filled, one after another. */
 final class TopicFills implements AutoCloseable {
@@ -38,10 +39,10 @@ final class TopicFills implements AutoCloseable {
     }
 
     /** See {@link TopicFill#step}. */
-    void step(Offsets position) {
+    void step(Offsets position, BiPredicate<Target, Doubt> isProved) {
         if (sink.isFilling(tables.getFirst())) {
             current = current.or(() -> Optional.of(new TopicFill(spec, sink, admin, tables.getFirst(), position)));
-            current.orElseThrow().step(position);
+            current.orElseThrow().step(position, isProved);
         }
         if (!sink.isFilling(tables.getFirst())) {
             tables.removeFirst();

@@ -154,7 +154,7 @@ final class TopicReader {
                 poll();
                 if (fills.isDue() && !isHolding()) {
                     commit();
-                    fills.step(committed);
+                    fills.step(committed, (_, _) -> true);
                 }
             }
             if (isInDoubt() && !readingCut && lagOf(offsets(), ends) == 0) {

@@ -10,31 +10,28 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 
-/** The {@link TableFacts} in PostgreSQL's catalog. A direct source asks for them, and Debezium's heartbeat runs the same query. */
-final class CatalogFacts {
+/** The {@link TableFacts} in PostgreSQL's catalog.  */
+public final class CatalogFacts {
     /** Of a table {@code e}: itself and all its partitions. Unlike pg_partition_tree, it waits for no lock. */
-    private static final String TREE = """
+    public static final String TREE = """
             ANY (CASE WHEN e.relkind <> 'p' THEN ARRAY[e.oid] ELSE ARRAY(WITH RECURSIVE tree (part) AS (SELECT e.oid
                 UNION ALL SELECT inhrelid FROM tree JOIN pg_inherits ON inhparent = part) TABLE tree) END)""";
 
     /**
-     * Of a table {@code e}, as JSON. The arrays that it lists are those for which Debezium has a placeholder. Only partitions tell that a
-     * column was added with a default. A table's row type is written anew when the table is renamed, moved or given another owner.
+     * Of a table {@code e}, as JSON. The arrays that it lists are those for which Debezium has a placeholder.
      * A string of up to 64 bits is smaller than a TOAST pointer, so no update leaves it out.
      */
-    static final String QUERY = """
+    public static final String QUERY = """
             jsonb_build_object(
                 'identities', (SELECT jsonb_agg(DISTINCT ARRAY(SELECT attname FROM pg_attribute
                         WHERE attrelid = c.oid AND attnum = ANY (indkey[0:indnkeyatts - 1]) ORDER BY 1))
                     FROM pg_class c JOIN pg_index ON indrelid = c.oid WHERE c.oid = %1$s AND relreplident <> 'f' AND %2$s),
                 'traits', (SELECT jsonb_object_agg(attname, CASE WHEN t.typoutput = 'bpcharout'::regproc
                             AND greatest(atttypmod, t.typtypmod) > 0 THEN 'PADDED_TEXT'
-                        WHEN t.typcategory = 'S' THEN 'TEXT' ELSE 'NULL_IF_UNCHANGED' END)
+                        WHEN t.typcategory = 'S' THEN 'TEXT' WHEN t.typname = '_numeric' THEN 'DECIMALS' ELSE 'NULL_IF_UNCHANGED' END)
                     FROM pg_attribute JOIN pg_type t ON t.oid = atttypid WHERE attrelid = e.oid AND t.typcategory IN ('S', 'A', 'V')
                         AND NOT (t.typcategory = 'V' AND atttypmod BETWEEN 1 AND 64)
-                        AND t.typname NOT IN ('_text', '_varchar', '_bpchar', '_json', '_jsonb', '_bytea', '_int4', '_int8', '_uuid')),
-                'defaulted', ARRAY(SELECT DISTINCT attname FROM pg_attribute WHERE attrelid = %1$s AND atthasmissing ORDER BY 1),
-                'rowType', (SELECT t.xmin FROM pg_type t WHERE t.oid = e.reltype), 'owner', e.relowner)""".formatted(TREE, Origin.IS_IDENTITY);
+                        AND t.typname NOT IN ('_text', '_varchar', '_bpchar', '_json', '_jsonb', '_bytea', '_int4', '_int8', '_uuid')))""".formatted(TREE, Origin.IS_IDENTITY);
 
     private CatalogFacts() {}
 
@@ -44,18 +41,23 @@ final class CatalogFacts {
         if (found.isEmpty()) {
             throw Halt.restarting("a table was dropped on the server");
         }
-        JsonNode json = Json.read(found.getFirst()[0], JsonNode.class);
-        return new TableFacts(identitiesIn(json), traitsIn(json), Map.of());
+        return parse(found.getFirst()[0]);
     }
 
-    static List<List<String>> identitiesIn(JsonNode json) {
+    /** From what {@link #QUERY} gives. */
+    public static TableFacts parse(String text) {
+        JsonNode json = Json.read(text, JsonNode.class);
+        return new TableFacts(identitiesIn(json), traitsIn(json));
+    }
+
+    private static List<List<String>> identitiesIn(JsonNode json) {
         return json.path("identities")
                 .valueStream()
                 .map(columns -> columns.valueStream().map(JsonNode::asText).toList())
                 .toList();
     }
 
-    static Map<String, Set<TableFacts.Trait>> traitsIn(JsonNode json) {
+    private static Map<String, Set<TableFacts.Trait>> traitsIn(JsonNode json) {
         var traits = new TreeMap<String, Set<TableFacts.Trait>>();
         json.path("traits")
                 .forEachEntry((column, trait) -> traits.put(column, Set.of(TableFacts.Trait.valueOf(trait.asText()))));

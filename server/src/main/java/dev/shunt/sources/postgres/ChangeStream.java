@@ -92,7 +92,8 @@ final class ChangeStream {
                 .withStartPosition(LogSequenceNumber.valueOf(from))
                 .withSlotOption("proto_version", 1)
                 .withSlotOption(
-                        "publication_names", Server.quote(server.publication()).replace("'", "''"))
+                        "publication_names",
+                        Connections.quote(server.publication()).replace("'", "''"))
                 .withStatusInterval((int) TICK.toMillis(), TimeUnit.MILLISECONDS)
                 // Otherwise the driver confirms places of its own accord, which the log may never learn of.
                 .withAutomaticFlush(false)

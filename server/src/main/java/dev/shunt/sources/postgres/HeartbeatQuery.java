@@ -4,12 +4,9 @@ package dev.shunt.sources.postgres;
  * What Debezium's connector must run at each heartbeat. It writes what {@link OriginCatalog} would read into the server's log: messages
  * with the published tables that have changed since the session's last reading, and then one that closes the reading.
  *
- * <p>Users paste it into their connectors, so a change of it, or of the queries that it is made of, is a step in each one's upgrade.
+ * <p>Users paste it into their connectors, so a change of it, or of the queries that it is made of, costs each a new snapshot.
  */
 public final class HeartbeatQuery {
-    /** The field of a table's facts that has its {@link CatalogFacts}. */
-    static final String DETAILS = "details";
-
     /**
      * Whether the catalog has changed for table {@code e} since the oldest open snapshot of a connector began. A partition that was
      * created since has had all its rows sent.
@@ -45,7 +42,7 @@ public final class HeartbeatQuery {
                     FROM pg_attribute WHERE attrelid = e.oid AND atttypid >= 16384),
                 'defaulted', ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = e.oid AND atthasmissing ORDER BY 1),
                 'newerThanSnapshot', CASE WHEN e.oid IN (SELECT relation FROM readers JOIN pg_locks USING (pid))
-                    AND NOT row_security_active(e.oid) THEN %s END%%s) AS fact
+                    AND NOT row_security_active(e.oid) THEN %s END) AS fact
                 FROM given JOIN pg_publication b ON pubname = publication AND pubinsert AND pubupdate AND pubdelete AND pubtruncate,
                 pg_get_publication_tables(b.pubname::text) g JOIN pg_class e ON e.oid = g.relid AND g.qual IS NULL
                 JOIN pg_namespace s ON s.oid = e.relnamespace),
@@ -74,17 +71,7 @@ public final class HeartbeatQuery {
 
     /** On one line, and with nothing that JSON or a file of properties would escape. */
     public static String of(String publication) {
-        return with(publication, ", '" + DETAILS + "', " + CatalogFacts.QUERY);
-    }
-
-    /** The one that nodes of feature level 4 demand, which lacks the {@link CatalogFacts}. */
-    public static String ofLevelFour(String publication) {
-        return with(publication, "");
-    }
-
-    private static String with(String publication, String moreFacts) {
-        return QUERY.replaceAll("\\s+", " ")
-                .formatted("'" + publication.replace("'", "''") + "'", moreFacts.replaceAll("\\s+", " "));
+        return QUERY.replaceAll("\\s+", " ").formatted("'" + publication.replace("'", "''") + "'");
     }
 
     /** That of its messages. */

@@ -28,7 +28,7 @@ final class KeyRanges implements AutoCloseable {
     KeyRanges(Server server, Origin origin, long maxRecordBytes) throws SQLException {
         this.origin = origin;
         key = Origin.identity(server, Long.toString(origin.oid()));
-        keyList = key.stream().map(Server::quote).collect(Collectors.joining(", "));
+        keyList = key.stream().map(Connections::quote).collect(Collectors.joining(", "));
         connection = server.connectToCopy();
         MessageLimit.impose(connection, maxRecordBytes);
         connection.setAutoCommit(false);

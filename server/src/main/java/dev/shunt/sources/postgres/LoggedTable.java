@@ -1,8 +1,6 @@
 package dev.shunt.sources.postgres;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import dev.shunt.sources.sink.TableFacts;
-import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -10,18 +8,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import org.postgresql.core.Oid;
 
 /**
  * A table as the messages of {@link HeartbeatQuery} have shown it since a snapshot. Each method takes the facts of a later message.
  *
  * @param columns every name that a column has had, as last seen
  */
-public record LoggedTable(
-        long oid,
-        Coverage coverage,
-        Map<String, LoggedColumn> columns,
-        @Since(5) Optional<RowType> rowType) {
+public record LoggedTable(long oid, Coverage coverage, Map<String, LoggedColumn> columns) {
     private static final String DROPPED = "........pg.dropped.%d........";
 
     /**
@@ -34,51 +27,14 @@ public record LoggedTable(
         }
     }
 
-    /** @param writer the transaction that last wrote it, as one does that renames the table, moves it or gives it another owner */
-    public record RowType(long writer, long owner) {}
-
     public static LoggedTable of(JsonNode facts) {
-        return new LoggedTable(facts.path("oid").asLong(), Coverage.NONE, Map.of(), Optional.empty()).after(facts);
+        return new LoggedTable(facts.path("oid").asLong(), Coverage.NONE, Map.of()).after(facts);
     }
 
     public LoggedTable after(JsonNode facts) {
         var all = new TreeMap<>(columns);
         all.putAll(columnsIn(facts));
-        return new LoggedTable(oid, read(facts).coverage(), all, rowTypeIn(facts));
-    }
-
-    private static Optional<RowType> rowTypeIn(JsonNode facts) {
-        return Optional.ofNullable(facts.get(HeartbeatQuery.DETAILS))
-                .map(details -> new RowType(
-                        details.path("rowType").asLong(), details.path("owner").asLong()));
-    }
-
-    /** See {@link TableFacts#addedAtMillis}. */
-    public static TableFacts factsIn(JsonNode facts, Map<String, Long> addedAtMillis) {
-        JsonNode details = facts.path(HeartbeatQuery.DETAILS);
-        var traits = new TreeMap<>(CatalogFacts.traitsIn(details));
-        columnsIn(facts).forEach((name, column) -> {
-            if (column.type.getFirst().equals(Integer.toString(Oid.NUMERIC_ARRAY))) {
-                traits.put(name, Set.of(TableFacts.Trait.DECIMALS));
-            }
-        });
-        return new TableFacts(CatalogFacts.identitiesIn(details), traits, addedAtMillis);
-    }
-
-    /** The columns that are new, and are known to have begun with NULL in every row. */
-    public Set<String> nullColumnsAddedBefore(JsonNode facts) {
-        if (hasPartitions() && !facts.has(HeartbeatQuery.DETAILS)) {
-            return Set.of();
-        }
-        var added = new TreeSet<>(addedIn(columnsIn(facts)));
-        added.removeAll(columnsAlteredBefore(facts));
-        return added;
-    }
-
-    private List<String> addedIn(Map<String, LoggedColumn> later) {
-        return later.keySet().stream()
-                .filter(name -> !coverage.columns().containsValue(later.get(name).number))
-                .toList();
+        return new LoggedTable(oid, read(facts).coverage(), all);
     }
 
     /** Only a partitioned table has no file of its own. */
@@ -94,10 +50,6 @@ public record LoggedTable(
             return Optional.of("it was dropped or renamed, and another table took its name");
         } else if (gap.isPresent()) {
             return gap;
-        } else if (rowType.flatMap(
-                        was -> rowTypeIn(facts).filter(now -> now.writer != was.writer && now.owner == was.owner))
-                .isPresent()) {
-            return Optional.of("it had another name or schema for a while");
         } else if (!later.hasItsName()) {
             return Optional.of("other tables inherit from it, which none may");
         } else if (!coverage.hasSameFilesAs(later, later.writers().values())) {
@@ -125,12 +77,14 @@ public record LoggedTable(
                 altered.add(name);
             }
         });
-        List<String> added = addedIn(later);
-        List<String> defaulted =
-                texts(facts.optional(HeartbeatQuery.DETAILS).orElse(facts).path("defaulted"));
+        List<String> added = later.keySet().stream()
+                .filter(name -> !coverage.columns().containsValue(later.get(name).number))
+                .toList();
         // One that has come and gone may have had the name of another that is new.
         boolean wasOneDropped = added.stream().anyMatch(name -> name.equals(DROPPED.formatted(later.get(name).number)));
-        added.stream().filter(name -> wasOneDropped || defaulted.contains(name)).forEach(altered::add);
+        added.stream()
+                .filter(name -> wasOneDropped || texts(facts.path("defaulted")).contains(name))
+                .forEach(altered::add);
         return altered;
     }
 

@@ -130,7 +130,8 @@ record Origin(
         requireFitPartitions(server, table[0], name);
         List<String> columns = sharedColumns(onServer, name, match);
         String select = "SELECT %s FROM %s WHERE (%s)"
-                .formatted(columns.stream().map(Server::quote).collect(Collectors.joining(", ")), table[1], table[2]);
+                .formatted(
+                        columns.stream().map(Connections::quote).collect(Collectors.joining(", ")), table[1], table[2]);
         long oid = Long.parseLong(table[0]);
         target.learn(CatalogFacts.read(server, oid));
         return new Origin(

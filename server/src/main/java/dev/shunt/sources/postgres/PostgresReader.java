@@ -14,13 +14,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
-import java.util.regex.Pattern;
 
 /** One run of a PostgreSQL source: takes over the slot, copies the tables that have no whole copy, and streams. */
 public final class PostgresReader {
-    /** The SQLSTATEs of connections, conflicts, resources, a slot in use and a server that stops or starts. */
-    private static final Pattern PASSING = Pattern.compile("null|(08|40|53|57)...|55006");
-
     private PostgresReader() {}
 
     /** Ends only by throwing. */
@@ -81,7 +77,7 @@ public final class PostgresReader {
             new ChangeStream(server, sink, position, origins, changes, gaps, fills, stop).follow(confirmed);
         } catch (SQLException e) {
             String why = "PostgreSQL: " + e.getMessage();
-            throw PASSING.matcher(String.valueOf(e.getSQLState())).matches() ? Halt.retrying(why) : Halt.stopped(why);
+            throw Connections.mayPass(e) ? Halt.retrying(why) : Halt.stopped(why);
         }
     }
 

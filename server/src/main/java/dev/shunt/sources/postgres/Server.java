@@ -2,9 +2,6 @@ package dev.shunt.sources.postgres;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.sink.Halt;
-import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
@@ -12,24 +9,16 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.Properties;
-import org.postgresql.Driver;
 import org.postgresql.PGProperty;
 import org.postgresql.replication.LogSequenceNumber;
 
-/** Connections to the PostgreSQL server, all of which print values the way that Shunt reads them. */
+/** Connections to the PostgreSQL server. */
 final class Server implements AutoCloseable {
     /** Making a slot waits for the server's open transactions, and a filtered copy may long find no row. */
     private static final int SLOW_SECONDS = 600;
 
     private static final int QUICK_SECONDS = 10;
-    private static final String SETTINGS = "SET timezone = 'UTC'; SET intervalstyle = postgres;"
-            + " SET extra_float_digits = 3; SET row_security = off; SET jit = off;"
-            // Older servers lack some of these.
-            + " SELECT set_config(name, '0', false) FROM pg_settings WHERE name IN ('statement_timeout', 'lock_timeout',"
-            + " 'transaction_timeout', 'idle_in_transaction_session_timeout', 'idle_session_timeout')";
-
     /** The names in the setting may be quoted, and their case does not count. */
     private static final String MAY_BE_AWAITED =
             "SELECT current_setting('synchronous_standby_names') ~* '(^|[\\s,(\"])([*]|shunt)($|[\\s,)\"])'";
@@ -85,7 +74,7 @@ final class Server implements AutoCloseable {
             try (ResultSet result = statement.executeQuery()) {
                 var rows = new ArrayList<String[]>();
                 while (result.next()) {
-                    rows.add(texts(result, result.getMetaData().getColumnCount()));
+                    rows.add(Connections.texts(result));
                 }
                 return rows;
             }
@@ -122,14 +111,6 @@ final class Server implements AutoCloseable {
         control.close();
     }
 
-    private static String[] texts(ResultSet row, int width) throws SQLException {
-        var texts = new String[width];
-        for (int i = 0; i < width; i++) {
-            texts[i] = row.getString(i + 1);
-        }
-        return texts;
-    }
-
     /** The one row that a command of the replication protocol gives. */
     static String[] ask(Connection replication, String command) throws SQLException {
         try (Statement statement = replication.createStatement();
@@ -137,12 +118,8 @@ final class Server implements AutoCloseable {
             if (!result.next()) {
                 throw new SQLException(command + " gave no row");
             }
-            return texts(result, result.getMetaData().getColumnCount());
+            return Connections.texts(result);
         }
-    }
-
-    static String quote(String identifier) {
-        return '"' + identifier.replace("\"", "\"\"") + '"';
     }
 
     static String show(long lsn) {
@@ -150,39 +127,6 @@ final class Server implements AutoCloseable {
     }
 
     private Connection connect(Properties properties, int timeoutSeconds) throws SQLException {
-        PGProperty.USER.set(properties, spec.user());
-        password().ifPresent(password -> PGProperty.PASSWORD.set(properties, password));
-        spec.sslMode().ifPresent(mode -> PGProperty.SSL_MODE.set(properties, mode));
-        spec.sslRootCert().ifPresent(file -> PGProperty.SSL_ROOT_CERT.set(properties, file));
-        PGProperty.APPLICATION_NAME.set(properties, "shunt");
-        PGProperty.BINARY_TRANSFER.set(properties, false);
-        // MessageLimit can work above TLS, but not above this.
-        PGProperty.GSS_ENC_MODE.set(properties, "disable");
-        PGProperty.TCP_KEEP_ALIVE.set(properties, true);
-        PGProperty.SOCKET_TIMEOUT.set(properties, timeoutSeconds);
-        Connection connection = new Driver().connect("jdbc:" + spec.url(), properties);
-        try (Statement statement = connection.createStatement()) {
-            statement.execute(SETTINGS);
-        } catch (SQLException e) {
-            connection.close();
-            throw e;
-        }
-        return connection;
-    }
-
-    /** Read for each connection, so that a new password in the file needs no restart. */
-    private Optional<String> password() {
-        return spec.passwordEnv()
-                .map(name -> Optional.ofNullable(System.getenv(name))
-                        .orElseThrow(() -> Halt.stopped("the coordinator's environment has no variable " + name)))
-                .or(() -> spec.passwordFile().map(Server::firstLine));
-    }
-
-    private static String firstLine(String file) {
-        try (var lines = Files.newBufferedReader(Path.of(file))) {
-            return Optional.ofNullable(lines.readLine()).orElse("");
-        } catch (IOException e) {
-            throw Halt.stopped("the coordinator cannot read the password file: " + e);
-        }
+        return Connections.open(spec.login(), properties, timeoutSeconds);
     }
 }

@@ -21,7 +21,7 @@ import java.util.function.Supplier;
 /**
  * Writes all of a table's rows while its stream goes on, a range of keys at a time. A range is read ahead of the stream, and written
  * once that has passed the place of the reading, without the rows that it has changed meanwhile. Those that are left are then just as
- * they were read. See journal/filling-a-sources-column.md.
+ * they were read. The rows of an added table are hidden until it has them all. See journal/filling-a-sources-column.md.
  */
 final class TableFill implements AutoCloseable {
     private static final int RANGE_BYTES = 2 << 20;
@@ -76,6 +76,9 @@ final class TableFill implements AutoCloseable {
     /** The target's columns that it brings. */
     private final BitSet columns = new BitSet();
 
+    /** False for a new column, and for a table that an earlier release has begun to fill in sight. */
+    private final boolean isHidden;
+
     private final Deque<Range> waiting = new ArrayDeque<>();
     /** A transaction from before this one may have written rows while the table was not yet published. */
     private Optional<String> firstSafeTransaction = Optional.empty();
@@ -100,6 +103,7 @@ final class TableFill implements AutoCloseable {
         layout = new RowLayout(origin, origin.columns());
         read = start;
         written = start;
+        isHidden = start.bringsRows() && start.after().isEmpty() && !sink.holdsRows(target);
         if (start.bringsRows()) {
             columns.set(0, target.columns().size());
             firstSafeTransaction = Optional.of(server.query("SELECT txid_snapshot_xmax(txid_current_snapshot())")
@@ -108,6 +112,9 @@ final class TableFill implements AutoCloseable {
             target.hiddenColumns().forEach(columns::set);
         }
         ranges = new KeyRanges(server, origin, sink.maxRecordBytes());
+        if (isHidden) {
+            sink.hide(target);
+        }
     }
 
     boolean isDone() {
@@ -121,7 +128,12 @@ final class TableFill implements AutoCloseable {
     /** Reads a range or gives one to the sink. It then gives the position with that, which is to be committed. */
     Optional<Position> step(Position position, long appliedUpTo, boolean isStreamIdle) throws SQLException {
         if (!waiting.isEmpty() && waiting.getFirst().lsn <= appliedUpTo) {
-            return Optional.of(position.with(target, position.copyOf(target).with(land(waiting.removeFirst()))));
+            Optional<Fill> left = land(waiting.removeFirst());
+            // Hidden rows go with the run, so the next must read their ranges again.
+            return Optional.of(
+                    isHidden && !isDone
+                            ? position
+                            : position.with(target, position.copyOf(target).with(left)));
         }
         boolean isDue = waiting.isEmpty() || (isStreamIdle && !hasReadAll && waiting.size() < MOST_RANGES);
         if (isDue && appliedUpTo >= read.from() && haveEarlierTransactionsEnded()) {
@@ -132,13 +144,16 @@ final class TableFill implements AutoCloseable {
 
     private Optional<Fill> land(Range range) {
         range.rows.values().forEach(Runnable::run);
-        sink.endTransaction();
         written = range.reaches;
         mayAllBeAhead = false;
         isDone = hasReadAll && waiting.isEmpty() && ahead.isEmpty();
         if (isDone) {
             sink.endFill(target);
         }
+        if (isDone && isHidden) {
+            sink.reveal(target);
+        }
+        sink.endTransaction();
         return Optional.of(written).filter(_ -> !isDone);
     }
 
@@ -233,6 +248,7 @@ final class TableFill implements AutoCloseable {
 
     @Override
     public void close() throws SQLException {
+        sink.dropHiddenRows(target);
         ranges.close();
     }
 }

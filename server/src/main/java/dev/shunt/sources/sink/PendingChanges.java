@@ -135,9 +135,22 @@ final class PendingChanges implements AutoCloseable {
     /** Deletes the rows that these changes have written to the table. The caller sees to the committed ones. */
     void deleteOwnRows(StoreId table) {
         Optional.ofNullable(replacements.remove(table)).ifPresent(Replacement::close);
+        forEachOwnRow(table, row -> add(RowChange.delete(table, row.key())));
+    }
+
+    /** Gives the rows that these changes have written to the table, and not deleted again. */
+    void forEachOwnRow(StoreId table, Consumer<RowChange> action) {
         all.changesOf(table)
-                .ifPresent(own ->
-                        own.rows(new byte[0], all.size()).forEach(row -> add(RowChange.delete(table, row.getKey()))));
+                .ifPresent(own -> own.rows(new byte[0], all.size())
+                        .forEach(row -> action.accept(new RowChange(table, row.getKey(), row.getValue()))));
+    }
+
+    /** Whether the committed row with this one's key is neither written nor deleted. */
+    boolean leavesAlone(RowChange key) {
+        return all.changesOf(key.table())
+                        .map(own -> own.latest(key.key(), all.size()))
+                        .isEmpty()
+                && latestLike(key).filter(RowChange::deletes).isEmpty();
     }
 
     /** Whether a commit may write to the table. */

@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CopyOnWriteArraySet;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -50,7 +51,10 @@ public final class Sink implements AutoCloseable {
     /** As {@link #clock}, but for the database behind a connector. */
     private final LagClock originClock;
 
-    private Register.Entry entry;
+    /** These and {@link #entry} are shared with the threads that have {@link #landedRows}. */
+    private final Set<KeyWatch> watches = new CopyOnWriteArraySet<>();
+
+    private volatile Register.Entry entry;
     private PendingChanges batch;
     /** The tables as of the last commit, or null until they are needed. */
     private Snapshot committed;
@@ -60,6 +64,7 @@ public final class Sink implements AutoCloseable {
 
     private final Set<Target> filled = new HashSet<>();
     private final Map<StoreId, UnfilledRows> unfilled = new HashMap<>();
+    private final Map<StoreId, HiddenRows> hidden = new HashMap<>();
 
     private StaleRows stale;
     /** As of the last transaction that has ended. */
@@ -238,8 +243,55 @@ public final class Sink implements AutoCloseable {
         return target.widenedSince(record().inexactColumnsOf(target.table()));
     }
 
+    /** Keeps an empty table's changes out of all commits until {@link #reveal}. They are lost if the run ends first. */
+    public void hide(Target target) {
+        dropHiddenRows(target);
+        StoreId table = target.table().store().id();
+        hidden.put(table, new HiddenRows(table, scratchMap()));
+    }
+
+    /** Adds the rows of a hidden table to the open transaction. */
+    public void reveal(Target target) {
+        hiddenRowsOf(target).orElseThrow().forEach(batch::add);
+        dropHiddenRows(target);
+    }
+
+    public void dropHiddenRows(Target target) {
+        Optional.ofNullable(hidden.remove(target.table().store().id())).ifPresent(HiddenRows::close);
+    }
+
+    private Optional<HiddenRows> hiddenRowsOf(Target target) {
+        return Optional.ofNullable(hidden.get(target.table().store().id()));
+    }
+
+    public int featureLevel() {
+        return database.featureLevel();
+    }
+
+    public TableRows landedRows(Target target, boolean withHiddenColumns) {
+        return landed(target, withHiddenColumns);
+    }
+
+    public TableRows pendingRows(Target target) {
+        return new PendingRows(landed(target, filled.contains(target)), () -> batch, () -> stale);
+    }
+
+    private LandedRows landed(Target target, boolean withHiddenColumns) {
+        Catalog.Writable live = catalog.tables().get(target.name());
+        var own = new Target(withHiddenColumns ? target.table() : live, live, record().spec(), InexactColumns.NONE);
+        own.learn(target.facts());
+        return new LandedRows(database, own, this::record, watches);
+    }
+
     public void add(RowChange change) {
-        batch.add(change);
+        if (!watches.isEmpty()) {
+            watches.forEach(watch -> watch.note(change));
+        }
+        if (!hidden.isEmpty() && hidden.containsKey(change.table())) {
+            hidden.get(change.table()).add(change);
+        } else {
+            batch.add(change);
+        }
         stale = stale.without(change);
         if (!unfilled.isEmpty() && unfilled.containsKey(change.table())) {
             unfilled.get(change.table()).forget(change);
@@ -323,7 +375,9 @@ public final class Sink implements AutoCloseable {
 
     /** As {@link #current}, for a reader that knows by itself that the row is not stale. */
     public Optional<Object[]> latestRow(Target target, Object[] keyRow) {
-        Optional<RowChange> pending = batch.latestLike(target.delete(keyRow));
+        RowChange key = target.delete(keyRow);
+        Optional<RowChange> pending =
+                batch.latestLike(key).or(() -> hiddenRowsOf(target).flatMap(rows -> rows.latestOf(key.key())));
         return pending.isPresent()
                 ? pending.filter(change -> !change.deletes()).map(target::rowOf)
                 : committedRow(target, keyRow);
@@ -413,6 +467,10 @@ public final class Sink implements AutoCloseable {
     /** Deletes all rows as part of the open transaction. */
     public void truncate(Target target) {
         forgetStaleRows(target);
+        watches.forEach(watch -> watch.noteTruncation(target.table().store().id()));
+        if (hiddenRowsOf(target).isPresent()) {
+            hide(target);
+        }
         batch.deleteOwnRows(target.table().store().id());
         forEachOldRow(target, row -> add(target.delete(row)));
     }
@@ -420,6 +478,7 @@ public final class Sink implements AutoCloseable {
     /** The same, for a table that the open transaction reads again. Only the rows that differ are written. */
     public void replace(Target target) {
         forgetStaleRows(target);
+        watches.forEach(watch -> watch.noteTruncation(target.table().store().id()));
         endFill(target);
         unfilled.remove(target.table().store().id());
         compareWithOldRows(target, true);

@@ -32,11 +32,11 @@ public record StaleRows(Map<Integer, Set<Long>> keys, Optional<Set<Integer>> aft
         return afterLoss.orElse(Set.of()).contains(table);
     }
 
-    boolean isFull(int table) {
+    public boolean isFull(int table) {
         return of(table).size() >= MOST_KEYS;
     }
 
-    boolean mayHold(RowChange row) {
+    public boolean mayHold(RowChange row) {
         int table = row.table().number();
         return keys.containsKey(table) && (isFull(table) || of(table).contains(hash(row)));
     }

@@ -5,18 +5,14 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * What the origin's catalog says of one table, and its records do not. Columns go by their names at the origin.
  *
  * @param identities the columns by which PostgreSQL's log names a row that is updated or deleted. Each partition may have its own
- * @param addedAtMillis the columns that were added since the snapshot with NULL in every row, each with a time. Every record that was
- *     sent after that time is of a row that had the column
  */
-public record TableFacts(
-        List<List<String>> identities, Map<String, Set<Trait>> traits, Map<String, Long> addedAtMillis) {
-    public static final TableFacts NONE = new TableFacts(List.of(), Map.of(), Map.of());
+public record TableFacts(List<List<String>> identities, Map<String, Set<Trait>> traits) {
+    public static final TableFacts NONE = new TableFacts(List.of(), Map.of());
 
     public enum Trait {
         /** Each way to write a value is another value, as {@code 7} and {@code 007} are. */
@@ -36,24 +32,11 @@ public record TableFacts(
                 .anyMatch(field -> field.getValue().contains(trait) && matcher.feeds(field.getKey(), column));
     }
 
-    /** Whether a record of this time can lack the column only because the origin had yet to add it. */
-    public boolean wasAbsentAt(ColumnMatcher matcher, int column, long sentMillis) {
-        return addedAtMillis.entrySet().stream()
-                .anyMatch(field -> sentMillis <= field.getValue() && matcher.feeds(field.getKey(), column));
-    }
-
     /** One that lacks a column of this table's key, so that the log does not tell which row here a change is for. */
     public Optional<List<String>> identityWithoutKeyOf(Target table) {
         return identities.stream()
                 .filter(identity -> !table.hasRowId()
                         && !Collections.disjoint(table.matcher().find(identity).lacking(), table.keyColumns()))
                 .findFirst();
-    }
-
-    /** Without the columns that may have been added before this time, though they were seen only since. */
-    public TableFacts withoutAddedSince(long millis) {
-        var earlier = new TreeMap<>(addedAtMillis);
-        earlier.values().removeIf(added -> added >= millis);
-        return new TableFacts(identities, traits, earlier);
     }
 }

@@ -126,18 +126,9 @@ class ConnectorCheckTest {
     }
 
     @Test
-    void theLastReleasesHeartbeatPassesUntilAllNodesAreUpgraded() throws IOException {
-        String query = HeartbeatQuery.ofLevelFour("dbz_publication");
-        assertThat(UUID.nameUUIDFromBytes(query.getBytes(UTF_8))).hasToString("8f75a2b0-f5b7-339b-9504-6dd7b8c8931e");
-        String earlier = FAITHFUL + "heartbeat.action.query=" + query;
-        assertThat(((ConnectorCheck.Failed) check("c.properties", earlier)).upgradeStep())
-                .get()
-                .asString()
-                .contains("docs/debezium-heartbeat.sql");
-        assertThat(((ConnectorCheck.Failed) check("c.properties", earlier + "\ntransforms=x")).upgradeStep())
-                .isEmpty();
-        level = 4;
-        assertThat(check("c.properties", earlier)).isInstanceOf(ConnectorCheck.Passed.class);
+    void theHeartbeatIsThatOfTheLastRelease() {
+        assertThat(UUID.nameUUIDFromBytes(HeartbeatQuery.of("dbz_publication").getBytes(UTF_8)))
+                .hasToString("8f75a2b0-f5b7-339b-9504-6dd7b8c8931e");
     }
 
     @Test
@@ -147,8 +138,14 @@ class ConnectorCheckTest {
         assertThat(check("c.properties", mysql)).isInstanceOf(ConnectorCheck.Passed.class);
         table = table.replace("total NUMERIC", "due DATE");
         assertThat(check("c.properties", mysql).toString()).contains("set enable.time.adjuster=false");
+        assertThat(((ConnectorCheck.Failed) check("c.properties", mysql)).upgradeStep())
+                .isPresent();
+        assertThat(((ConnectorCheck.Failed) check("c.properties", mysql + "transforms=x")).upgradeStep())
+                .isEmpty();
         assertThat(check("c.properties", mysql + "enable.time.adjuster=false"))
                 .isInstanceOf(ConnectorCheck.Passed.class);
+        level = 4;
+        assertThat(check("c.properties", mysql)).isInstanceOf(ConnectorCheck.Passed.class);
     }
 
     @Test

@@ -7,11 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.shunt.admin.Json;
 import dev.shunt.session.FakeDatabase;
-import dev.shunt.sources.sink.TableFacts;
 import dev.shunt.sources.sink.Target;
-import java.util.List;
-import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.Test;
 
 class AbsentFieldsTest {
@@ -54,18 +50,15 @@ class AbsentFieldsTest {
     }
 
     @Test
-    void aSourceThatFollowsTheOriginGoesByItsCatalogAlone() {
-        var strict = new AbsentFields(target, "orders", true, Optional.of(List.of("v")));
-        strict.inWholeRow(json("{'id': 1}"), MissingNode.getInstance(), 2);
-        strict.inWholeRow(json("{'id': 2, 'v': 2}"), MissingNode.getInstance(), 4);
-        assertThatThrownBy(strict::requireSettled).hasMessageContaining("added it with a default");
+    void aSourceThatFollowsTheOriginMustAskThatWhateverTheSchemasSay() {
+        var strict = new AbsentFields(target, "orders", true, true);
         strict.inWholeRow(json("{'id': 3, 'v': 3}"), json(OPTIONAL), 3);
-        assertThat(strict.isSettled()).isFalse();
+        assertThat(strict.doubt()).isEmpty();
+        strict.inWholeRow(json("{'id': 1}"), MissingNode.getInstance(), 2);
+        assertThat(strict.doubt()).containsInstanceOf(Doubt.OfNulls.class);
 
-        target.learn(new TableFacts(List.of(), Map.of(), Map.of("v", 1L)));
-        assertThat(strict.isSettled()).isFalse();
-        target.learn(new TableFacts(List.of(), Map.of(), Map.of("v", 2L)));
-        assertThat(strict.isSettled()).isTrue();
+        strict.inWholeRow(json("{'id': 2}"), MissingNode.getInstance(), 4);
+        assertThatThrownBy(strict::requireSettled).hasMessageContaining("has no v");
     }
 
     @Test

@@ -1,0 +1,237 @@
+package dev.shunt.sources;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.testing.LocalCluster;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.stream.Collectors;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.AfterParameterizedClassInvocation;
+import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** What a real MySQL does and its real connector does not tell. Each case has a table, which begins with the row (1, 1). */
+@ParameterizedClass
+@ValueSource(booleans = {false, true})
+class DebeziumMySqlIT {
+    private static final List<String> TABLES = List.of(
+            "undone", "prepared", "unlogged", "patched", "worded", "skipped", "ordinary", "rounded", "configured");
+
+    @TempDir
+    private static Path folder;
+
+    private static KafkaBroker broker;
+    private static KafkaConnect connect;
+    private static SourceRig rig;
+    private static MySql mysql;
+    private static String connector;
+
+    @Parameter
+    private boolean hasGtids;
+
+    @BeforeAll
+    static void startKafka() throws IOException {
+        broker = new KafkaBroker(folder.resolve("kafka"));
+        connect = new KafkaConnect(broker, folder.resolve("connect"));
+    }
+
+    @AfterAll
+    static void stopKafka() {
+        connect.close();
+        broker.close();
+    }
+
+    @BeforeParameterizedClassInvocation
+    static void start(boolean hasGtids) throws IOException {
+        connector = hasGtids ? "gtids" : "offsets";
+        Path own = Files.createDirectory(folder.resolve(connector));
+        mysql = new MySql(own.resolve("mysql"), hasGtids);
+        mysql.execute("CREATE DATABASE public");
+        String graph = forEachTable("CREATE TABLE %s (id INT PRIMARY KEY, v INT);")
+                + "CREATE TABLE dated (id INT PRIMARY KEY, v INT, due DATE NOT NULL);"
+                + "CREATE TABLE undated (id INT PRIMARY KEY, due DATE); CREATE TABLE keyless (id INT, v INT);";
+        there(
+                graph + forEachTable("INSERT INTO %s VALUES (1, 1);")
+                        + "INSERT INTO dated VALUES (1, 1, '1970-01-01'); ALTER TABLE rounded MODIFY v FLOAT; UPDATE rounded SET v = 1234567");
+        there("""
+                SET sql_mode = ''; INSERT INTO undated VALUES (1, '0000-00-00'); INSERT INTO keyless VALUES (1, 1);
+                CREATE TABLE typed (bytes BINARY(2), name VARCHAR(9) CHARSET latin1, at TIMESTAMP(3), n INT(5) ZEROFILL,
+                    price DECIMAL(9, 3), size ENUM('s', 'l'), opens TIME(2), born YEAR, ratio DOUBLE, doc JSON,
+                    PRIMARY KEY (bytes, name, at));
+                SET cte_max_recursion_depth = 2000;
+                INSERT INTO typed WITH RECURSIVE s (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 1100)
+                SELECT char(i % 250), concat(elt(i % 3 + 1, 'B', 'a', 'é''?'), i), '2020-01-01 00:00:00.5' + INTERVAL i SECOND, i,
+                    i * 1.505, 'l', '09:30:00.25', 1999, rand(), if(i % 2, NULL, 'null') FROM s""");
+        connect.connect(connector, mysql);
+        rig = new SourceRig(LocalCluster.start(own, 1));
+        rig.cluster.apply(graph + """
+                CREATE TABLE typed (bytes TEXT, name TEXT, at TIMESTAMPTZ, n BIGINT, price NUMERIC(9, 2), size TEXT, opens TIME,
+                    born INT, ratio FLOAT8, doc JSONB, PRIMARY KEY (bytes, name, at));""");
+    }
+
+    @AfterParameterizedClassInvocation
+    static void stop() {
+        rig.close();
+        connect.delete(connector);
+        mysql.close();
+    }
+
+    @Test
+    void aTransactionThatIsRolledBackAfterItWasPreparedNeverLands() {
+        follow("undone");
+        there("XA START 'a'; INSERT INTO undone VALUES (2, 2); XA END 'a'; XA PREPARE 'a'; XA ROLLBACK 'a'");
+        there("INSERT INTO undone VALUES (3, 3)");
+        stopsUnchanged("undone", "was rolled back");
+    }
+
+    @Test
+    void oneThatIsPreparedLandsOnceItIsCommitted() {
+        follow("prepared");
+        there("XA START 'b'; INSERT INTO prepared VALUES (2, 2); XA END 'b'; XA PREPARE 'b'");
+        there("INSERT INTO prepared VALUES (3, 3)");
+        rig.await("prepared", State.STREAMING, "commit the prepared XA transaction");
+        rig.awaitRows("TABLE prepared", "1 1");
+
+        there("XA COMMIT 'b'");
+        rig.awaitRows("TABLE prepared ORDER BY id", "1 1", "2 2", "3 3");
+    }
+
+    @Test
+    void aWriteThatIsNotLoggedIsFoundThoughTheServerStaysQuiet() {
+        follow("unlogged");
+        there("SET sql_log_bin = 0; UPDATE unlogged SET v = 2");
+        stopsUnchanged("unlogged", "row (1) of unlogged has other values at the origin");
+    }
+
+    @Test
+    void nothingLandsAfterAnUpdateThatOneSessionHasLoggedInPart() {
+        follow("patched");
+        there(
+                "SET binlog_row_value_options = PARTIAL_JSON; UPDATE patched SET v = 2; INSERT INTO patched VALUES (3, 3)");
+        stopsUnchanged("patched", "PARTIAL_JSON");
+    }
+
+    @Test
+    void norAfterOneThatIsLoggedAsAStatement() {
+        follow("worded");
+        there("SET binlog_format = STATEMENT; UPDATE worded SET v = 2");
+        there("INSERT INTO worded VALUES (3, 3)");
+        stopsUnchanged("worded", "logged as a statement");
+    }
+
+    @Test
+    void norAfterATransactionThatTheConnectorHasSkipped() {
+        follow("skipped");
+        connect.stop(connector);
+        there("INSERT INTO skipped VALUES (2, 2)");
+        List<String> end = mysql.query("SHOW BINARY LOG STATUS").getFirst();
+        connect.replaceOffset(
+                connector,
+                "\"file\":\"%s\",\"pos\":%s".formatted(end.get(0), end.get(1))
+                        + (hasGtids ? ",\"gtids\":\"%s\"".formatted(end.get(4)) : ""));
+        there("INSERT INTO skipped VALUES (3, 3)");
+        connect.resume(connector);
+        stopsUnchanged("skipped", "never sent");
+    }
+
+    @Test
+    void aServerThatLogsAllUpdatesInPartIsNotFollowed() {
+        mysql.execute("SET GLOBAL binlog_row_value_options = PARTIAL_JSON");
+        try {
+            declare("configured");
+            rig.await("configured", State.STOPPED, "set binlog_row_value_options = ''");
+            rig.awaitRows("TABLE configured");
+        } finally {
+            mysql.execute("SET GLOBAL binlog_row_value_options = ''");
+        }
+    }
+
+    @Test
+    void aFloatIsNotRoundedByASnapshot() {
+        declare("rounded");
+        rig.await("rounded", State.STOPPED, "is a FLOAT");
+        rig.awaitRows("TABLE rounded");
+    }
+
+    @Test
+    void aZeroDateDoesNotPassForADayOf1970() {
+        follow("dated");
+        there("SET sql_mode = ''; INSERT INTO dated VALUES (2, 2, '0000-00-00')");
+        rig.await("dated", State.STOPPED, "row (2) of dated has other values");
+    }
+
+    @Test
+    void oneInASnapshotNeverLands() {
+        declare("undated");
+        rig.await("undated", State.STOPPED, "change that value there");
+        rig.awaitRows("TABLE undated");
+    }
+
+    @Test
+    void aTableWithoutAKeyIsComparedToo() {
+        follow("keyless");
+        there("INSERT INTO keyless VALUES (1, 1); SET sql_log_bin = 0; INSERT INTO keyless VALUES (1, 1)");
+        rig.await("keyless", State.STOPPED, "keyless has 0 rows that are not at the origin, and lacks 1 that are");
+    }
+
+    @Test
+    void soIsOneWithAKeyOfBytesTextAndATime() {
+        declare("typed");
+        rig.awaitRows("SELECT count(*) FROM typed", "1100");
+        there("UPDATE typed SET n = n + 1 WHERE n < 100; SET sql_log_bin = 0; DELETE FROM typed WHERE name = 'B999'");
+        rig.await("typed", State.STOPPED, "B999, 2020-01-01 00:16:39.5+00) of typed is not at the origin");
+    }
+
+    @Test
+    void ordinaryWorkStopsNothing() {
+        follow("ordinary");
+        there("""
+                ALTER TABLE ordinary ADD w INT; CREATE TABLE other (id INT PRIMARY KEY); FLUSH BINARY LOGS;
+                TRUNCATE ordinary; INSERT INTO ordinary VALUES (1, 0, 0);
+                BEGIN; INSERT INTO other VALUES (0); SAVEPOINT s; DELETE FROM ordinary; ROLLBACK TO s; COMMIT;
+                XA START 'c'; INSERT INTO ordinary VALUES (2, 0, 0); XA END 'c'; XA COMMIT 'c' ONE PHASE;
+                XA START 'd'; INSERT INTO other VALUES (9); XA END 'd'; XA PREPARE 'd'; XA ROLLBACK 'd';
+                SET binlog_format = STATEMENT; INSERT INTO other SELECT id FROM ordinary""");
+        there("SET binlog_transaction_compression = ON; BEGIN;" + "UPDATE ordinary SET v = v + 1;".repeat(600)
+                + "COMMIT");
+        there("ALTER TABLE ordinary ENGINE = InnoDB;" + "UPDATE ordinary SET v = v + 1;".repeat(400));
+        rig.awaitRows("TABLE ordinary ORDER BY id", "1 1000", "2 1000");
+
+        there("SET sql_log_bin = 0; DELETE FROM ordinary WHERE id = 2");
+        rig.await("ordinary", State.STOPPED, "row (2) of ordinary is not at the origin");
+    }
+
+    private static void stopsUnchanged(String table, String why) {
+        rig.await(table, State.STOPPED, why);
+        assertThat(rig.query("SELECT id, v FROM " + table)).containsExactly(List.of("1", "1"));
+    }
+
+    private static void follow(String table) {
+        declare(table);
+        rig.awaitRows("SELECT id, v FROM " + table, "1 1");
+        rig.await(table, State.STREAMING, "");
+    }
+
+    private static void declare(String table) {
+        rig.declare(Map.of(table, connect.source(connector, mysql.login(), Optional.empty(), table)));
+    }
+
+    private static void there(String statements) {
+        mysql.execute("USE public; " + statements);
+    }
+
+    private static String forEachTable(String statement) {
+        return TABLES.stream().map(statement::formatted).collect(Collectors.joining());
+    }
+}

@@ -1,0 +1,143 @@
+package dev.shunt.sources.compare;
+
+import dev.shunt.value.SqlException;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.Supplier;
+
+/** Compares committed rows with their origin's, round after round on a thread of its own, until it is closed or finds a reason to halt. */
+public final class Comparison implements AutoCloseable {
+    private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(2);
+    private static final Duration POLL = Duration.ofMillis(500);
+    private static final int POLLS_WORTH_TELLING = 20;
+
+    private final OriginTables tables;
+    private final Supplier<StreamProgress> progress;
+    private final int restPerWork;
+    private final Thread thread;
+    /** By table. */
+    private final Map<String, String> uncompared = new ConcurrentSkipListMap<>();
+
+    private volatile Optional<RuntimeException> end = Optional.empty();
+    private volatile String obstacle = "";
+    private volatile boolean hasComparedAll;
+
+    /** @param restPerWork it rests so many times as long as it has worked */
+    public Comparison(String source, OriginTables tables, Supplier<StreamProgress> progress, int restPerWork) {
+        this.tables = tables;
+        this.progress = progress;
+        this.restPerWork = restPerWork;
+        thread = Thread.ofPlatform().name("comparison-" + source).daemon().start(this::run);
+    }
+
+    /** Throws what has ended it, if anything has. Otherwise it gives an ending for the source's status. */
+    public String review() {
+        if (end.isPresent()) {
+            throw end.get();
+        }
+        return (uncompared.isEmpty() ? "" : "; not compared with the origin: " + String.join(", ", uncompared.values()))
+                + obstacle;
+    }
+
+    /** Whether each table has been found equal. */
+    public boolean hasComparedAll() {
+        return hasComparedAll;
+    }
+
+    @Override
+    public void close() {
+        thread.interrupt();
+    }
+
+    private void run() {
+        try (OriginServer server = tables.connect()) {
+            var pace = new Throttle(server);
+            var waits = new Waits(server, pace);
+            var order = new ArrayList<>(tables.all());
+            // Or frequent restarts would keep the last tables from ever having their turn.
+            Collections.shuffle(order);
+            while (true) {
+                boolean areAllEqual = true;
+                for (OriginTables.Table table : order) {
+                    areAllEqual &= compare(table, waits);
+                }
+                hasComparedAll = hasComparedAll || areAllEqual;
+                pace.rest();
+                if (!areAllEqual && waits.isOriginBehind()) {
+                    obstacle = "; " + OriginTables.IS_BEHIND;
+                }
+                pace.pause(BETWEEN_ROUNDS);
+            }
+        } catch (SQLException e) {
+            end = Optional.of(tables.haltFor(e));
+        } catch (RuntimeException e) {
+            end = Optional.of(e);
+        } catch (InterruptedException _) {
+            // It was closed.
+        }
+    }
+
+    private boolean compare(OriginTables.Table table, Waits waits) throws SQLException, InterruptedException {
+        OriginRows there = tables.require(table, waits);
+        uncompared.compute(
+                table.rows().target().name(),
+                (name, _) -> table.rows().stale().isFull(table.rows().target().id())
+                        ? name + " (too many rejected rows)"
+                        : there.describeUncompared().orElse(null));
+        try {
+            return tables.compare(table, there, waits);
+        } catch (SqlException _) {
+            // A shard has moved, say. That need not disturb the reader.
+            return false;
+        }
+    }
+
+    private final class Throttle implements Pace {
+        private final OriginServer server;
+        private long workingSince = System.nanoTime();
+        private long settingsCheckedAt = System.nanoTime();
+        private int polls;
+
+        Throttle(OriginServer server) {
+            this.server = server;
+        }
+
+        @Override
+        public void rest() throws InterruptedException {
+            polls = 0;
+            obstacle = "";
+            pause(Duration.ofNanos(restPerWork * (System.nanoTime() - workingSince)));
+        }
+
+        @Override
+        public void awaitMore() throws InterruptedException {
+            pause(POLL);
+            if (++polls == POLLS_WORTH_TELLING) {
+                obstacle = "; a row differs from the origin's, and waits for the connector's next transaction";
+            }
+        }
+
+        @Override
+        public StreamProgress progress() {
+            return progress.get();
+        }
+
+        /** The server's settings are watched meanwhile. */
+        void pause(Duration time) throws InterruptedException {
+            long until = System.nanoTime() + time.toNanos();
+            do {
+                Thread.sleep(Duration.ofNanos(Math.clamp(until - System.nanoTime(), 0, POLL.toNanos())));
+                if (System.nanoTime() - settingsCheckedAt > POLL.toNanos()) {
+                    tables.requireSettings(server);
+                    settingsCheckedAt = System.nanoTime();
+                }
+            } while (System.nanoTime() - until < 0);
+            workingSince = System.nanoTime();
+        }
+    }
+}

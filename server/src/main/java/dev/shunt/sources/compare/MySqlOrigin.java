@@ -1,0 +1,196 @@
+package dev.shunt.sources.compare;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Passwords;
+import dev.shunt.value.Type;
+import java.sql.Connection;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.sql.Statement;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Properties;
+import java.util.Set;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** MySQL or MariaDB. */
+final class MySqlOrigin extends OriginServer {
+    /** Too many connections, a query or a connection that was killed, and one that was idle or slow for too long. */
+    static final Set<Integer> PASSING_ERRORS = Set.of(1040, 1203, 1226, 1317, 1927, 1969, 3024, 4031);
+
+    private static final int SYNTAX_ERROR = 1064;
+    /** Under {@code PARTIAL_JSON} all updates, of any table, are logged as events that Debezium passes over. */
+    private static final Map<String, String> NEEDED =
+            Map.of("binlog_format", "ROW", "binlog_row_image", "FULL", "binlog_row_value_options", "");
+    /** One server's part of a set of GTIDs, such as {@code 3e11fa47-...:1-5:8-9}. */
+    private static final Pattern GTIDS = Pattern.compile("([\\p{XDigit}-]{36})(?:[:-](\\d+))+");
+
+    private static final Form BASE64 = new Form("replace(to_base64(%1$s), '\\n', '')", Optional.of("from_base64(?)"));
+    /** MySQL does not read the zone in {@code 12:00:00+00}. */
+    private static final Form MOMENT = new Form("%1$s", Optional.of("substring_index(?, '+', 1)"));
+
+    /** Empty until it has connected. */
+    private String id = "";
+
+    private String logStatusQuery = "SHOW BINARY LOG STATUS";
+
+    MySqlOrigin(SourceSpec.Login login) {
+        super(login);
+    }
+
+    @Override
+    Connection connect(SourceSpec.Login login) throws SQLException {
+        var properties = new Properties();
+        properties.setProperty("user", login.user());
+        Passwords.from(login.passwordEnv(), login.passwordFile())
+                .ifPresent(password -> properties.setProperty("password", password));
+        login.sslMode().ifPresent(mode -> properties.setProperty("sslMode", mode.equals("require") ? "trust" : mode));
+        login.sslRootCert().ifPresent(file -> properties.setProperty("serverSslCert", file));
+        // Without TLS, MySQL takes a password only under its own public key.
+        properties.setProperty("allowPublicKeyRetrieval", "true");
+        // Or the server could ask for any of the node's files.
+        properties.setProperty("allowLocalInfile", "false");
+        properties.setProperty("socketTimeout", Integer.toString(1000 * TIMEOUT_SECONDS));
+        properties.setProperty("transactionIsolation", "READ-COMMITTED");
+        properties.setProperty(
+                "initSql",
+                "SET time_zone = '+00:00', sql_mode = '', lock_wait_timeout = 1, innodb_lock_wait_timeout = 1");
+        Connection connection =
+                new org.mariadb.jdbc.Driver().connect(login.url().replaceFirst("^mysql", "jdbc:mariadb"), properties);
+        try (Statement statement = connection.createStatement();
+                ResultSet server = statement.executeQuery("SELECT @@server_id")) {
+            server.next();
+            if (!id.isEmpty() && !id.equals(server.getString(1))) {
+                throw Halt.restarting("another server has taken the address " + login.url());
+            }
+            id = server.getString(1);
+        } catch (SQLException | Halt e) {
+            connection.close();
+            throw e;
+        }
+        return connection;
+    }
+
+    @Override
+    Optional<String> lossySetting() throws SQLException {
+        return query("SHOW GLOBAL VARIABLES LIKE 'binlog%'").stream()
+                .filter(setting -> !NEEDED.getOrDefault(setting[0], setting[1]).equals(setting[1]))
+                .findFirst()
+                .map(setting ->
+                        "the origin has %1$s = '%2$s', with which the connector loses changes; set %1$s = '%3$s' there"
+                                .formatted(setting[0], setting[1], NEEDED.get(setting[0])));
+    }
+
+    @Override
+    Optional<String> objectionTo(Column column) {
+        return Optional.of(
+                        "is a FLOAT, of which the connector's snapshot keeps only six digits; make it a DOUBLE there, or local here")
+                .filter(_ -> column.type().equals("float"));
+    }
+
+    @Override
+    void requirePrivileges() throws SQLException {
+        query("SHOW BINLOG EVENTS IN ? LIMIT 1", List.of(logStatus()[0]), _ -> {});
+    }
+
+    @Override
+    LogEnd endOfLog() throws SQLException {
+        String[] status = logStatus();
+        // A transaction goes by the place at which it begins, and the next begins just here.
+        var places = new ArrayList<>(List.of("file=" + status[0] + ",pos=" + (Long.parseLong(status[1]) - 1)));
+        if (status.length > 4) {
+            GTIDS.matcher(status[4]).results().forEach(last -> places.add(last.group(1) + ":" + last.group(2)));
+        } else {
+            Stream.of(query("SELECT @@gtid_binlog_pos").getFirst()[0].split(",", -1))
+                    .filter(gtid -> !gtid.isEmpty())
+                    .forEach(places::add);
+        }
+        return new LogEnd(
+                places, Optional.of(new LogEnd.InBinlog(id, new BinlogPlace(status[0], Long.parseLong(status[1])))));
+    }
+
+    private String[] logStatus() throws SQLException {
+        List<String[]> status;
+        try {
+            status = query(logStatusQuery);
+        } catch (SQLException e) {
+            if (e.getErrorCode() != SYNTAX_ERROR) {
+                throw e;
+            }
+            // Its name before MySQL 8.2, and in MariaDB.
+            logStatusQuery = "SHOW MASTER STATUS";
+            status = query(logStatusQuery);
+        }
+        return status.stream()
+                .findFirst()
+                .orElseThrow(
+                        () -> Halt.stopped("its origin has no binary log; name the server that the connector reads"));
+    }
+
+    @Override
+    String columnsQuery() {
+        return "SELECT table_schema, table_name, column_name, data_type FROM information_schema.columns"
+                + " WHERE concat(table_schema, '.', table_name) LIKE ?";
+    }
+
+    @Override
+    Optional<Form> formOf(String type, Type.Kind here, boolean sendsBase64) {
+        var printed = new Form("%1$s");
+        boolean isText = here == Type.Kind.TEXT;
+        return switch (type) {
+            // The sum drops the zeros of a ZEROFILL.
+            case "tinyint", "smallint", "mediumint", "int", "bigint", "year" ->
+                new Form("%1$s + 0", Optional.of("?").filter(_ -> here != Type.Kind.BOOLEAN))
+                        .when(here.number() || isText || here == Type.Kind.BOOLEAN);
+            case "char", "varchar", "tinytext", "text", "mediumtext", "longtext" ->
+                here == Type.Kind.CHAR && type.equals("char")
+                        ? Optional.of(new Form("%1$s", Optional.of("rtrim(?)")))
+                        : printed.ofText(here);
+            // It is sorted by its number, but compared as text.
+            case "enum", "set" -> new Form("%1$s", Optional.empty()).when(isText);
+            case "decimal" -> printed.when(here.number());
+            case "date" -> printed.when(here == Type.Kind.DATE);
+            case "time" -> printed.when(here == Type.Kind.TIME);
+            case "datetime", "timestamp" -> MOMENT.when(here == Type.Kind.TIMESTAMP || here == Type.Kind.TIMESTAMPTZ);
+            case "binary", "varbinary", "tinyblob", "blob", "mediumblob", "longblob" ->
+                BASE64.when(isText && sendsBase64);
+            default -> Optional.empty();
+        };
+    }
+
+    @Override
+    String quote(String identifier) {
+        return '`' + identifier.replace("`", "``") + '`';
+    }
+
+    @Override
+    String anyTextOf(String quotedColumn) {
+        return "if(%s <=> NULL, NULL, '')".formatted(quotedColumn);
+    }
+
+    /** A transaction is logged before it commits, and holds its locks until then. */
+    @Override
+    String seeingAllThatIsLogged() {
+        return " LOCK IN SHARE MODE";
+    }
+
+    @Override
+    Condition after(List<String> quotedKey, List<String> parameters, List<String> values) {
+        String first = quotedKey.getFirst();
+        if (values.size() == 1) {
+            return new Condition(first + " > " + parameters.getFirst(), values);
+        }
+        Condition rest = after(
+                quotedKey.subList(1, values.size()),
+                parameters.subList(1, values.size()),
+                values.subList(1, values.size()));
+        return new Condition(
+                "%1$s > %3$s OR %1$s = %3$s AND (%2$s)".formatted(first, rest.sql(), parameters.getFirst()),
+                Stream.concat(Stream.of(values.getFirst(), values.getFirst()), rest.parameters().stream())
+                        .toList());
+    }
+}

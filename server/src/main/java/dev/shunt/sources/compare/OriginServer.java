@@ -1,0 +1,169 @@
+package dev.shunt.sources.compare;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.postgres.Connections;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.value.Type;
+import java.sql.Connection;
+import java.sql.PreparedStatement;
+import java.sql.ResultSet;
+import java.sql.SQLException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Consumer;
+
+/** A read-only connection to a connector's origin. Each query is a short transaction of its own. */
+abstract sealed class OriginServer implements AutoCloseable permits PostgresOrigin, MySqlOrigin {
+    static final int TIMEOUT_SECONDS = 30;
+    private static final Duration IDLE = Duration.ofMillis(200);
+    /** So many rows are in the heap at once, and each may be large. */
+    private static final int FETCHED_ROWS = 16;
+    /** The SQLSTATEs of a lock that was not had in time, and of a table or column that has just been renamed or dropped. */
+    private static final Set<String> OF_CONCURRENT_DDL = Set.of("55P03", "42P01", "42703", "42S02", "42S22");
+
+    private static final int MYSQL_LOCK_TIMEOUT = 1205;
+    private static final int MYSQL_TABLE_CHANGED = 1412;
+
+    record Column(String schema, String table, String name, String type) {}
+
+    /**
+     * How to get the text of a column that gives the same value here as what Debezium sends.
+     *
+     * @param text an expression, with {@code %1$s} for the column
+     * @param parameter turns such a text back. Empty if rows cannot be found and ordered by it
+     */
+    record Form(String text, Optional<String> parameter) {
+        Form(String text) {
+            this(text, Optional.of("?"));
+        }
+
+        Optional<Form> when(boolean holds) {
+            return Optional.of(this).filter(_ -> holds);
+        }
+
+        /** The same text gives the same value of any type, but only some types print it again as it was. */
+        Optional<Form> ofText(Type.Kind here) {
+            boolean printsAlike =
+                    Set.of(Type.Kind.TEXT, Type.Kind.BIGINT, Type.Kind.UUID).contains(here);
+            return Optional.of(new Form(text, parameter.filter(_ -> printsAlike)));
+        }
+    }
+
+    private final SourceSpec.Login login;
+    /** Null until the first query. */
+    private Connection connection;
+
+    private long usedAt;
+
+    OriginServer(SourceSpec.Login login) {
+        this.login = login;
+    }
+
+    static OriginServer open(SourceSpec.Login login) {
+        return login.namesPostgres() ? new PostgresOrigin(login) : new MySqlOrigin(login);
+    }
+
+    static boolean isOfConcurrentDdl(SQLException trouble) {
+        return OF_CONCURRENT_DDL.contains(String.valueOf(trouble.getSQLState()))
+                || trouble.getErrorCode() == MYSQL_LOCK_TIMEOUT
+                || trouble.getErrorCode() == MYSQL_TABLE_CHANGED;
+    }
+
+    static Halt haltFor(SourceSpec.Login login, SQLException trouble) {
+        String why = "its origin %s: %s".formatted(login.url(), trouble.getMessage());
+        boolean mayPass = Connections.mayPass(trouble) || MySqlOrigin.PASSING_ERRORS.contains(trouble.getErrorCode());
+        return mayPass ? Halt.retrying(why) : Halt.stopped(why);
+    }
+
+    abstract Connection connect(SourceSpec.Login login) throws SQLException;
+
+    /** Says what to change, if the server's settings would lose changes. */
+    abstract Optional<String> lossySetting() throws SQLException;
+
+    /** Says why this column cannot be followed, if it cannot. */
+    abstract Optional<String> objectionTo(Column column);
+
+    /** Fails if the user lacks a privilege that would be missed only later. */
+    abstract void requirePrivileges() throws SQLException;
+
+    abstract LogEnd endOfLog() throws SQLException;
+
+    /** Gives each {@link Column}, for the tables whose {@code SCHEMA.TABLE} is {@code LIKE} its parameter. */
+    abstract String columnsQuery();
+
+    /** Empty if no such text is known. {@code here} is the family of the column here. */
+    abstract Optional<Form> formOf(String type, Type.Kind here, boolean sendsBase64);
+
+    /** An expression for a text that is NULL just if this column of any type is. */
+    abstract String anyTextOf(String quotedColumn);
+
+    abstract String quote(String identifier);
+
+    /** Ends a query that must see every change which has landed here. */
+    abstract String seeingAllThatIsLogged();
+
+    /** The condition that a key is greater than these values, in the form for which the server uses its index. */
+    abstract Condition after(List<String> quotedKey, List<String> parameters, List<String> values);
+
+    record Condition(String sql, List<String> parameters) {}
+
+    /** An underscore in a topic's name may stand for any character, as it does for {@code LIKE}. */
+    final List<Column> columnsOfTablesLike(String name) throws SQLException {
+        var columns = new ArrayList<Column>();
+        query(columnsQuery(), List.of(name), row -> columns.add(new Column(row[0], row[1], row[2], row[3])));
+        return columns;
+    }
+
+    final List<String[]> query(String sql) throws SQLException {
+        var rows = new ArrayList<String[]>();
+        query(sql, List.of(), rows::add);
+        return rows;
+    }
+
+    /** The rows come as text, with null for NULL. */
+    final void query(String sql, List<String> parameters, Consumer<String[]> taker) throws SQLException {
+        connectIfNeeded();
+        try (PreparedStatement statement = connection.prepareStatement(sql)) {
+            statement.setFetchSize(FETCHED_ROWS);
+            for (int at = 0; at < parameters.size(); at++) {
+                statement.setString(at + 1, parameters.get(at));
+            }
+            try (ResultSet result = statement.executeQuery()) {
+                while (result.next()) {
+                    taker.accept(Connections.texts(result));
+                }
+            }
+        } finally {
+            usedAt = System.nanoTime();
+            if (!connection.isClosed()) {
+                connection.rollback();
+            }
+        }
+    }
+
+    /** The server or a proxy may drop a connection that is idle during a long copy, which must not begin again for that. */
+    private void connectIfNeeded() throws SQLException {
+        if (Thread.currentThread().isInterrupted()) {
+            throw Halt.restarting("its run has ended");
+        } else if (connection == null
+                || (System.nanoTime() - usedAt > IDLE.toNanos() && !connection.isValid(TIMEOUT_SECONDS))) {
+            close();
+            connection = connect(login);
+            connection.setAutoCommit(false);
+        }
+    }
+
+    @Override
+    public final void close() {
+        try {
+            if (connection != null) {
+                connection.close();
+            }
+        } catch (SQLException _) {
+            // It was lost already.
+        }
+    }
+}

@@ -1,0 +1,166 @@
+package dev.shunt.sources.compare;
+
+import dev.shunt.database.ScratchMap;
+import dev.shunt.sources.sink.KeyWatch;
+import dev.shunt.sources.sink.TableRows;
+import dev.shunt.sources.sink.Target;
+import dev.shunt.value.RowCodec;
+import java.nio.ByteBuffer;
+import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Compares one table with its origin's, once. The two are read at different times, so a key whose rows differ is only a suspect. It
+ * is proved to differ if the stream then passes the moment at which it was read again, without a change of it.
+ */
+final class Round {
+    private static final int RANGE_ROWS = 1_000;
+    private static final int MOST_SUSPECTS = 2_000;
+    private static final byte[] TICKED_OFF = {};
+
+    private record Difference(Row suspect, Optional<Row> here, Optional<Row> there) {}
+
+    private final TableRows landed;
+    private final OriginRows origin;
+    private final Waits waits;
+    private final List<Row> suspects = new ArrayList<>();
+
+    Round(TableRows landed, OriginRows origin, Waits waits) {
+        this.landed = landed;
+        this.origin = origin;
+        this.waits = waits;
+    }
+
+    Verdict run() throws SQLException, InterruptedException {
+        try (ScratchMap here = landed.scratchMap()) {
+            landed.forEach(values -> {
+                Row row = origin.rowOf(values);
+                here.put(row.key().array(), encode(row));
+            });
+            Verdict found = new Verdict.Equal();
+            for (boolean hasMore = true; hasMore && found instanceof Verdict.Equal; ) {
+                waits.rest();
+                hasMore = origin.nextRange(RANGE_ROWS, row -> tickOff(row, here));
+                found = suspects.size() < MOST_SUSPECTS ? found : checkSuspects();
+            }
+            for (var entry = here.ceiling(new byte[0]);
+                    entry != null && found instanceof Verdict.Equal;
+                    entry = here.ceiling(Arrays.copyOf(entry.getKey(), entry.getKey().length + 1))) {
+                decode(entry.getKey(), entry.getValue()).ifPresent(suspects::add);
+                found = suspects.size() < MOST_SUSPECTS ? found : checkSuspects();
+            }
+            return found instanceof Verdict.Equal ? checkSuspects() : found;
+        }
+    }
+
+    private void tickOff(Row there, ScratchMap here) {
+        byte[] key = there.key().array();
+        Optional<Row> row = Optional.ofNullable(here.get(key)).flatMap(entry -> decode(key, entry));
+        row.ifPresent(_ -> here.put(key, TICKED_OFF));
+        if (differ(row, Optional.of(there))) {
+            suspects.add(there);
+        }
+    }
+
+    private Verdict checkSuspects() throws SQLException, InterruptedException {
+        try (KeyWatch watch = landed.watch(suspects.stream().map(Row::key).toList())) {
+            for (Difference likely : differences(suspects, watch, false)) {
+                if (waits.isOriginBehind()) {
+                    return new Verdict.OriginBehind();
+                }
+                // A change may have been sent before the origin's queries could see it. It has landed by now.
+                List<Difference> proved = differences(List.of(likely.suspect), watch, true);
+                if (!proved.isEmpty()) {
+                    return new Verdict.Different(describe(proved.getFirst()));
+                }
+            }
+            return new Verdict.Equal();
+        } finally {
+            suspects.clear();
+        }
+    }
+
+    private List<Difference> differences(List<Row> rows, KeyWatch watch, boolean seesAllThatIsLogged)
+            throws SQLException, InterruptedException {
+        var there = new LinkedHashMap<Row, Optional<Row>>();
+        for (Row suspect : rows) {
+            if (isLeftAlone(suspect, watch)) {
+                there.put(suspect, origin.find(suspect, seesAllThatIsLogged));
+            }
+        }
+        if (there.isEmpty() || differencesFrom(there, watch).isEmpty()) {
+            return List.of();
+        }
+        waits.awaitStream();
+        return differencesFrom(there, watch);
+    }
+
+    private List<Difference> differencesFrom(Map<Row, Optional<Row>> there, KeyWatch watch) {
+        var here = new HashMap<ByteBuffer, Row>();
+        landed.find(
+                there.keySet().stream()
+                        .map(suspect -> suspect.keyRow().toArray())
+                        .toList(),
+                values -> {
+                    Row row = origin.rowOf(values);
+                    here.put(row.key(), row);
+                });
+        return there.keySet().stream()
+                .filter(suspect -> isLeftAlone(suspect, watch))
+                .map(suspect ->
+                        new Difference(suspect, Optional.ofNullable(here.get(suspect.key())), there.get(suspect)))
+                .filter(pair -> differ(pair.here, pair.there))
+                .toList();
+    }
+
+    /** The watch is asked last, as it hears of a change that mends a stale row before that commits. */
+    private boolean isLeftAlone(Row suspect, KeyWatch watch) {
+        return !landed.stale().mayHold(landed.target().delete(suspect.keyRow().toArray()))
+                && watch.isUntouched(suspect.key());
+    }
+
+    private static boolean differ(Optional<Row> here, Optional<Row> there) {
+        return !here.map(Row::digest).equals(there.map(Row::digest));
+    }
+
+    private String describe(Difference found) {
+        Target target = landed.target();
+        String how = found.there.isEmpty()
+                ? "is not at the origin"
+                : found.here.isEmpty() ? "is at the origin, but was never sent" : "has other values at the origin";
+        return "row %s of %s %s%s"
+                .formatted(
+                        target.describeKeyOf(found.suspect.keyRow().toArray()),
+                        target.name(),
+                        how,
+                        found.there
+                                .flatMap(Row::whyUnreadable)
+                                .map(" (%s; change that value there)"::formatted)
+                                .orElse(""));
+    }
+
+    private static byte[] encode(Row row) {
+        byte[] keyRow = RowCodec.encode(row.keyRow().toArray());
+        return ByteBuffer.allocate(Long.BYTES + keyRow.length)
+                .put(row.digest().array())
+                .put(keyRow)
+                .array();
+    }
+
+    /** Empty if it has been ticked off. */
+    private static Optional<Row> decode(byte[] key, byte[] entry) {
+        return Optional.of(entry)
+                .filter(bytes -> bytes.length > 0)
+                .map(bytes -> new Row(
+                        ByteBuffer.wrap(key),
+                        Arrays.asList(RowCodec.decode(Arrays.copyOfRange(bytes, Long.BYTES, bytes.length))),
+                        ByteBuffer.wrap(Arrays.copyOf(bytes, Long.BYTES)),
+                        Optional.empty()));
+    }
+}

@@ -1,0 +1,176 @@
+package dev.shunt.sources.kafka;
+
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.compare.Binlog;
+import dev.shunt.sources.compare.Comparison;
+import dev.shunt.sources.compare.OriginTables;
+import dev.shunt.sources.compare.Pace;
+import dev.shunt.sources.compare.PostgresCatalog;
+import dev.shunt.sources.compare.StreamProgress;
+import dev.shunt.sources.connector.ConnectorCheck;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.TableRows;
+import dev.shunt.sources.sink.Target;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.Supplier;
+
+/** What one run of a source does with the login to its origin. It can lack one only until all nodes have been upgraded. */
+final class OriginLook implements AutoCloseable {
+    /** So the comparison that goes round and round works a tenth of the time. */
+    private static final int REST_PER_WORK = 9;
+
+    /** What a position keeps of it. {@code stamps} are by topic. */
+    record Seen(Optional<BinlogWatch.Mark> binlog, Map<String, PostgresCatalog.Stamps> stamps) {
+        static final Seen NOTHING = new Seen(Optional.empty(), Map.of());
+    }
+
+    private final Optional<OriginTables.Connector> origin;
+    private final Sink sink;
+    private final Map<String, String> connector;
+    private final List<OriginTable> tables;
+    private Optional<BinlogWatch> binlog = Optional.empty();
+    private Optional<StampWatch> stamps = Optional.empty();
+    private Optional<Comparison> rounds = Optional.empty();
+    private Optional<Comparison> ofAFill = Optional.empty();
+
+    OriginLook(SourceSpec.Kafka spec, Sink sink, Map<String, String> connector, List<OriginTable> tables) {
+        this.sink = sink;
+        this.connector = connector;
+        this.tables = tables;
+        origin = spec.origin()
+                .map(login -> new OriginTables.Connector(
+                        login,
+                        table -> Ends.topicOf(connector.get("topic.prefix"), table),
+                        connector.getOrDefault("binary.handling.mode", "bytes").matches("(?i)bytes|base64"),
+                        OriginTable.TAKE_A_SNAPSHOT));
+    }
+
+    /** Checks the origin's settings and catalog, before anything lands. */
+    void begin(Seen start) {
+        requireLogin();
+        origin.ifPresent(known -> {
+            landedTables(known).check();
+            if (known.login().namesPostgres()) {
+                stamps = Optional.of(new StampWatch(new PostgresCatalog(known), tables, start.stamps));
+                stamps.orElseThrow().look();
+            } else {
+                boolean isReadAgain = tables.stream().anyMatch(OriginTable::isReadAgain);
+                binlog = Optional.of(new BinlogWatch(
+                        new Binlog(known.login()), connector, tables, start.binlog.filter(_ -> !isReadAgain)));
+            }
+        });
+    }
+
+    Optional<BinlogWatch> binlog() {
+        return binlog;
+    }
+
+    /** For before transactions land. See {@link StampWatch#look}. */
+    void atCatalog() {
+        stamps.ifPresent(StampWatch::look);
+        stamps.ifPresent(StampWatch::requireKeysInLog);
+    }
+
+    Seen seen() {
+        return new Seen(
+                binlog.flatMap(BinlogWatch::mark), stamps.map(StampWatch::seen).orElse(Map.of()));
+    }
+
+    /** Compares these tables, as the next commit would leave them, on the reader's thread. It halts the source if one differs. */
+    void prove(Map<Target, Doubt> doubts, Pace pace) throws InterruptedException {
+        if (origin.isEmpty()) {
+            doubts.values().forEach(OriginLook::requireNoReason);
+            return;
+        }
+        var doubted = new ArrayList<OriginTables.Table>();
+        doubts.forEach((table, doubt) -> doubted.add(describe(sink.pendingRows(table), doubt)));
+        new OriginTables(origin.get(), doubted)
+                .prove(pace, doubts.values().stream().anyMatch(Doubt.OfTheStream.class::isInstance));
+    }
+
+    /** The same for hidden columns that have been filled, while the stream goes on. False until they have been found equal. */
+    boolean hasProvedFill(Target table, Doubt doubt, Supplier<StreamProgress> progress) {
+        if (origin.isEmpty()) {
+            requireNoReason(doubt);
+            return true;
+        }
+        ofAFill = ofAFill.or(() -> {
+            var filled = List.of(describe(sink.landedRows(table, true), doubt));
+            return Optional.of(new Comparison(sink.name(), new OriginTables(origin.get(), filled), progress, 0));
+        });
+        Comparison comparison = ofAFill.orElseThrow();
+        var _ = comparison.review();
+        if (comparison.hasComparedAll()) {
+            comparison.close();
+            ofAFill = Optional.empty();
+        }
+        return ofAFill.isEmpty();
+    }
+
+    /** For while the source streams. See {@link Comparison#review}. */
+    String review(Supplier<StreamProgress> progress) {
+        requireLogin();
+        rounds = rounds.or(
+                () -> origin.map(known -> new Comparison(sink.name(), landedTables(known), progress, REST_PER_WORK)));
+        return rounds.map(Comparison::review).orElse("");
+    }
+
+    /** What they have seen so far says nothing of tables that are about to be replaced. */
+    void abandonComparisons() {
+        rounds.ifPresent(Comparison::close);
+        ofAFill.ifPresent(Comparison::close);
+        rounds = Optional.empty();
+        ofAFill = Optional.empty();
+    }
+
+    @Override
+    public void close() {
+        abandonComparisons();
+        binlog.ifPresent(BinlogWatch::close);
+        stamps.ifPresent(StampWatch::close);
+    }
+
+    private void requireLogin() {
+        ConnectorCheck.lackOfLogin(sink.record().spec(), Optional.of(connector), sink.featureLevel())
+                .ifPresent(why -> {
+                    throw Halt.stopped(why + ". The source then goes on from its position");
+                });
+    }
+
+    private static void requireNoReason(Doubt doubt) {
+        if (doubt instanceof Doubt.OfNulls(String why)) {
+            throw Halt.stopped(why + "; finish the upgrade, and give the source a login to its origin");
+        }
+    }
+
+    private OriginTables landedTables(OriginTables.Connector known) {
+        return new OriginTables(
+                known,
+                tables.stream()
+                        .map(table -> lastingly(sink.landedRows(table.target(), false), Optional.empty()))
+                        .toList());
+    }
+
+    /** A copy has not landed, and is tried again: a new snapshot or another definition may mend it. */
+    private OriginTables.Table describe(TableRows table, Doubt doubt) {
+        return switch (doubt) {
+            case Doubt.OfACopy _ -> new OriginTables.Table(table, topicOf(table), Optional.empty(), Halt::stopped);
+            case Doubt.OfNulls(String why) ->
+                new OriginTables.Table(table, topicOf(table), Optional.of(why), Halt::stopped);
+            case Doubt.OfTheStream(String why) -> lastingly(table, Optional.of(why));
+        };
+    }
+
+    private OriginTables.Table lastingly(TableRows table, Optional<String> doubt) {
+        String topic = topicOf(table);
+        return new OriginTables.Table(table, topic, doubt, why -> Halt.untilReset(List.of(topic), why));
+    }
+
+    private String topicOf(TableRows table) {
+        return sink.record().spec().tables().get(table.target().name());
+    }
+}
