@@ -189,7 +189,7 @@ final class WriteSender {
                 long now = System.nanoTime();
                 lastInTouch = reason == Reason.BEHIND || reason == Reason.LOCKED ? now : lastInTouch;
                 if (reason == Reason.LOCKED && !mayHaveCommitted) {
-                    // It waits as a statement does: until the other transaction ends, or it is cancelled.
+                    // It waits as a statement does: until it may go, or is cancelled.
                     Supervision.check();
                     start = now;
                 }
@@ -254,7 +254,7 @@ final class WriteSender {
                 case NOT_COORDINATOR, PIECE_MISSING ->
                     "no coordinator could be reached; a majority of the log's nodes may be down or cut off";
                 case BEHIND -> "the cluster is too far behind to take it; see shunt status";
-                case LOCKED -> "an open transaction has deleted the same row";
+                case LOCKED -> "it was waiting for another transaction or a migration";
                 case LAPSED -> "requests take too long to reach the coordinator";
                 case DISK_FULL -> "a node's disk is full";
             };

@@ -21,6 +21,7 @@ public sealed interface WriteResult {
         DISK_FULL,
         @Since(Lease.LEVEL)
         LAPSED,
+        /** It waits for an open transaction that has deleted its row, or for a migration's window. Either may take minutes. */
         @Since(5)
         LOCKED
     }

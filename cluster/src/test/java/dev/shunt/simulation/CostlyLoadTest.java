@@ -218,7 +218,6 @@ class CostlyLoadTest {
     }
 
     @Test
-    @ExpectedToFail("A4: a load does not wait for a window that has over a minute left, and may outlast it")
     void aLoadOfMinutesDoesNotMakeAChangePassALongWindow() {
         Duration window = ofSeconds(70);
         slowEpochs();
@@ -228,6 +227,20 @@ class CostlyLoadTest {
         chargeForRows();
 
         assertThat(await(cluster.operator.follow(begun)).elapsedMillis()).isLessThan(window.toMillis());
+    }
+
+    @Test
+    void itWaitsForOverAMinuteIfTheChangeTakesThatLong() {
+        slowEpochs();
+        MigrationReport begun = regroup(within(ofSeconds(110)));
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch ? ofSeconds(35) : Duration.ZERO);
+        CompletableFuture<Outcome> load = client().load(basis, orders(FIRST_KEY, 2 * ALWAYS_LARGE_ROWS));
+        world.runFor(ofSeconds(68));
+
+        assertThat(cluster.state().journal().running(begun.id())).isPresent();
+        assertThat(load).isNotDone();
+        cluster.network.chargeFor(_ -> Duration.ZERO);
+        pointOf(load);
     }
 
     @Test

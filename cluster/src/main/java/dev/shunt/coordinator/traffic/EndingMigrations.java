@@ -6,6 +6,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.protocol.LoadManifest;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.HashMap;
@@ -17,40 +18,58 @@ import java.util.Optional;
  * the load has a part of its rows in the stores that are being built, those cannot be read until it has ended.
  */
 final class EndingMigrations {
-    /** Half of what a gateway waits for a commit. A window with more left is not waited for, as ingest must go on. */
+    /** Half of what a gateway waits for its turn, unless its commit is answered with {@code LOCKED}. */
     private static final Duration LONGEST_WAIT = Duration.ofMinutes(1);
+
+    /** For a load that is just large by its rows, if none like it has been timed. */
+    private static final Duration UNTIMED_LOAD = Duration.ofSeconds(20);
 
     /** The migration may have to be saved and swapped after the load, and the load is slower beside it. */
     private static final int MARGIN = 3;
 
     private final LeaderTerm term;
     private final Generations generations;
-    private final Map<Long, Duration> waitingSince = new HashMap<>();
+    private final Map<Long, Duration> waitsUntil = new HashMap<>();
 
     EndingMigrations(LeaderTerm term, Generations generations) {
         this.term = term;
         this.generations = generations;
     }
 
-    /** Whether the load must wait. {@code takes} is how long it is thought to take, if that is known. */
-    boolean holdBack(long load, Collection<StoreId> tables, Optional<Duration> takes) {
-        long needsMillis = Math.min(
-                LONGEST_WAIT.toMillis(), MARGIN * takes.orElse(LONGEST_WAIT).toMillis());
-        boolean inTheWay = term.state().journal().filling().stream()
+    /** Whether a statement must wait of which nothing is known but that it is large. */
+    boolean holdBack(long load, Collection<StoreId> tables) {
+        return holdBack(load, tables, UNTIMED_LOAD);
+    }
+
+    /** {@code timed} is how long the load is thought to take. Most that are large only because that is not known are over in a moment. */
+    boolean holdBack(LoadManifest load, Optional<Duration> timed) {
+        long largeRows = term.limits().largeLoadRows();
+        return (timed.isPresent() || load.rows() >= largeRows)
+                && holdBack(
+                        load.load(),
+                        load.keys().tables(),
+                        timed.orElseGet(
+                                () -> UNTIMED_LOAD.multipliedBy(load.rows()).dividedBy(largeRows)));
+    }
+
+    private boolean holdBack(long load, Collection<StoreId> tables, Duration takes) {
+        Optional<Long> millisToWait = term.state().journal().filling().stream()
                 .filter(running -> !running.progress().finished())
                 .filter(running -> running.migration().footprint().dependsOnAny(tables))
-                .anyMatch(running -> generations.hasBuilt(running)
-                        || millisLeft(running)
-                                .filter(left -> left > 0 && left <= needsMillis)
-                                .isPresent());
-        if (!inTheWay || term.ledger().hasLargeLoad()) {
+                .flatMap(running -> millisLeft(running)
+                        .filter(left -> left > 0 && left <= MARGIN * takes.toMillis())
+                        .or(() -> Optional.of(0L).filter(_ -> generations.hasBuilt(running)))
+                        .stream())
+                .max(Long::compare);
+        if (millisToWait.isEmpty() || term.ledger().hasLargeLoad()) {
             // The time behind another load does not count.
-            return inTheWay;
+            return millisToWait.isPresent();
         }
         // One migration after another must not keep it out.
-        waitingSince.keySet().retainAll(term.ledger().openLoads());
-        Duration since = waitingSince.computeIfAbsent(load, _ -> term.loop().now());
-        return term.loop().since(since).compareTo(LONGEST_WAIT) < 0;
+        waitsUntil.keySet().retainAll(term.ledger().openLoads());
+        long longest = Math.max(LONGEST_WAIT.toMillis(), term.shape().featureLevel() >= 5 ? millisToWait.get() : 0);
+        Duration now = term.loop().now();
+        return now.compareTo(waitsUntil.computeIfAbsent(load, _ -> now.plusMillis(longest))) < 0;
     }
 
     /** The window as it was asked for, which for a rebuild holds the way back too. */

@@ -174,7 +174,7 @@ public final class WriteIntake {
 
     /** For a load of which nothing is known but that it is large. */
     boolean waitsForAMigration(long load, Collection<StoreId> tables) {
-        return endings.holdBack(load, tables, Optional.empty());
+        return endings.holdBack(load, tables);
     }
 
     public void review() {
@@ -214,15 +214,30 @@ public final class WriteIntake {
                 answer(next, new WriteResult.NotTaken(Reason.LAPSED));
             } else if (!next.admitted && term.loop().since(next.since).compareTo(next.patience()) > 0) {
                 all.remove();
-                answer(next, new WriteResult.NotTaken(roster.isDiskFull(0) ? Reason.DISK_FULL : Reason.BEHIND));
+                answer(next, new WriteResult.NotTaken(reasonToWait(next.part)));
             }
         }
+    }
+
+    private Reason reasonToWait(WritePart part) {
+        if (roster.isDiskFull(0)) {
+            return Reason.DISK_FULL;
+        }
+        return term.shape().featureLevel() >= 5
+                        && newLargeLoadOf(part).filter(this::waitsForAMigration).isPresent()
+                ? Reason.LOCKED
+                : Reason.BEHIND;
+    }
+
+    private Optional<LoadManifest> newLargeLoadOf(WritePart part) {
+        return part.load().filter(this::isLarge).filter(this::isNewAndUnreserved);
     }
 
     /** The ledger turns writes away too, when a large load has begun in the entry that was on its way before theirs. */
     private void answer(Waiting waiting, WriteResult result) {
         if (result instanceof WriteResult.NotTaken(Reason why)
-                && (why == Reason.BEHIND || why == Reason.LAPSED || why == Reason.DISK_FULL)) {
+                && why != Reason.NOT_COORDINATOR
+                && why != Reason.PIECE_MISSING) {
             turnedAway.put(waiting.part.transaction(), waiting.firstCame);
         }
         if (result instanceof WriteResult.Decided(Outcome.Committed(CommitPoint point))) {
@@ -339,7 +354,7 @@ public final class WriteIntake {
 
     private boolean isHeldBackByLargeLoad(Waiting waiting) {
         WritePart part = waiting.part;
-        Optional<LoadManifest> large = part.load().filter(this::isLarge).filter(this::isNewAndUnreserved);
+        Optional<LoadManifest> large = newLargeLoadOf(part);
         if (large.isPresent()
                 && (term.ledger().hasMigrationWaitingForLoads()
                         || lockedKeys.owesATurn()
@@ -353,11 +368,8 @@ public final class WriteIntake {
         return term.ledger().holdsBack(part, largeRows(part));
     }
 
-    /** Most loads that are large only because none like them has been timed are over in a moment. */
     private boolean waitsForAMigration(LoadManifest load) {
-        Optional<Duration> takes = pace.loads().timeFor(load);
-        return (takes.isPresent() || load.rows() >= term.limits().largeLoadRows())
-                && endings.holdBack(load.load(), load.keys().tables(), takes);
+        return endings.holdBack(load, pace.loads().timeFor(load));
     }
 
     private boolean isNewAndUnreserved(LoadManifest load) {
