@@ -82,6 +82,15 @@ public interface ToWorker {
     /** Counts in the same shards as {@link #SAMPLE}. */
     Endpoint<KeyScan, KeysCounted> COUNT_KEYS = new Endpoint<>("count-keys", KeyScan.class, KeysCounted.class);
 
+    @Since(5)
+    Endpoint<KeyCount, Void> KEEP_COUNT = new Endpoint<>("keep-count", KeyCount.class, Void.class);
+
+    @Since(5)
+    Endpoint<KeyScans, KeyCounts> RECALL_COUNTS = new Endpoint<>("recall-counts", KeyScans.class, KeyCounts.class);
+
+    @Since(5)
+    Endpoint<KeyScans, Void> FORGET_COUNTS = new Endpoint<>("forget-counts", KeyScans.class, Void.class);
+
     Endpoint<Exchange, Void> EXCHANGE = new Endpoint<>("exchange", Exchange.class, Void.class);
     /** Gives for each key whether it has a row. */
     Endpoint<FindKeys, boolean[]> FIND_KEYS = new Endpoint<>("find-keys", FindKeys.class, boolean[].class);
@@ -221,6 +230,13 @@ public interface ToWorker {
 
     /** {@code histogram} is an encoded {@code KeyHistogram} of all these shards together. */
     record KeysCounted(SortedSet<ShardId> shards, byte[] histogram) {}
+
+    /** Over all shards. */
+    record KeyCount(KeyScan scan, byte[] histogram) {}
+
+    record KeyCounts(List<KeyCount> counts) {}
+
+    record KeyScans(List<KeyScan> scans) {}
 
     record CutCheckpoint(
             Fence fence,

@@ -141,6 +141,7 @@ public final class Worker {
         scans.serve(transport);
         new KeyService(epochs, threads.scans).serve(transport);
         new SampleService(epochs, threads.builds.limit().times(), threads.scans).serve(transport);
+        new KeptCounts(threads.loop).serve(transport);
         new BackupService(epochs, threads.scans).serve(transport);
     }
 

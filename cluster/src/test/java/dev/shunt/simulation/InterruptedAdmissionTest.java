@@ -4,16 +4,16 @@ import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.change.Budget;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.estimate.sample.KeyScan;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Admission counts the keys on both sides of a new join, which takes six seconds for each. */
 class InterruptedAdmissionTest {
@@ -21,9 +21,6 @@ class InterruptedAdmissionTest {
     private final SimulatedCluster cluster = rehearsal.cluster;
 
     @Test
-    @ExpectedToFail(
-            value = "Each coordinator begins the estimate anew, so failovers keep a change from being admitted",
-            withExceptions = BrokenPromise.class)
     void itEndsThoughNoCoordinatorLastsForBothCounts() {
         cluster.traffic.stop();
         rehearsal.enlargeSamples(_ -> true, 100);
@@ -35,12 +32,7 @@ class InterruptedAdmissionTest {
             }
             return Duration.ZERO;
         });
-        var budget = new Budget(Optional.empty(), Optional.of(1L << 40), Optional.empty(), Optional.empty());
-        var reply = cluster.operator.offerInAView(
-                "pairs",
-                "SELECT o.id, sum(c.id * o.amount) AS n FROM orders o JOIN customers c ON c.region = o.customer GROUP BY o.id",
-                new PlanOptions(false, false, false, Optional.of(budget)),
-                "operator");
+        var reply = offerWithin(1L << 40);
 
         for (int failovers = 0; failovers < 10; failovers++) {
             int before = counts.get();
@@ -57,5 +49,32 @@ class InterruptedAdmissionTest {
         promised(() -> assertThat(answered)
                 .as("admitted among the failovers, in %s counts", counts)
                 .isTrue());
+    }
+
+    @Test
+    void theNextAdmissionCountsAgain() {
+        cluster.traffic.stop();
+        rehearsal.enlargeSamples(_ -> true, 100);
+        var counts = new AtomicInteger();
+        cluster.network.chargeFor(request -> {
+            counts.addAndGet(request instanceof KeyScan ? 1 : 0);
+            return Duration.ZERO;
+        });
+        assertThat(rehearsal.await(offerWithin(1)).problem()).isPresent();
+        int ofTheFirst = counts.getAndSet(0);
+        rehearsal.world.runFor(ofSeconds(1));
+
+        assertThat(rehearsal.await(offerWithin(1)).problem()).isPresent();
+
+        assertThat(counts).hasPositiveValue().hasValue(ofTheFirst);
+    }
+
+    private CompletableFuture<ApplyReply> offerWithin(long diskBytes) {
+        var budget = new Budget(Optional.empty(), Optional.of(diskBytes), Optional.empty(), Optional.empty());
+        return cluster.operator.offerInAView(
+                "pairs",
+                "SELECT o.id, sum(c.id * o.amount) AS n FROM orders o JOIN customers c ON c.region = o.customer GROUP BY o.id",
+                new PlanOptions(false, false, false, Optional.of(budget)),
+                "operator");
     }
 }

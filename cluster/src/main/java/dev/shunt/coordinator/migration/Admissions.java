@@ -11,6 +11,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.epoch.TrafficMeter;
+import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Dataflow;
@@ -33,6 +34,7 @@ import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Restart;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
+import dev.shunt.loop.Futures;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
@@ -108,7 +110,7 @@ public final class Admissions {
         CLOSE
     }
 
-    private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed) {}
+    private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed, KeyCounter keys) {}
 
     /** @param hasWideMargin whether a closer look would hardly find an objection */
     private record Ruling(
@@ -152,10 +154,7 @@ public final class Admissions {
         this.planner = planner;
         requests = new RequestPlanner(this::plan);
         this.background = background;
-        warmUp = new WarmUp(
-                term,
-                planner,
-                (journal, plan) -> rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO));
+        warmUp = new WarmUp(term, planner, this::glance);
     }
 
     /** Has a version that has just gone live, or that a new coordinator finds, parsed before anybody edits it. */
@@ -254,7 +253,7 @@ public final class Admissions {
         var options = new PlanOptions(true, false, true, Optional.empty());
         return CompletableFuture.supplyAsync(() -> plan(journal, sources, options), background)
                 .thenCompose(plan -> Migration.needsFilling(plan)
-                        ? rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
+                        ? glance(journal, plan)
                                 .thenApply(ruling ->
                                         Optional.of(ruling.forecast.estimate().seconds()))
                         : CompletableFuture.completedFuture(Optional.<Double>empty()))
@@ -269,19 +268,26 @@ public final class Admissions {
             Journal journal, PlanRequest request, Look look, Function<PlannedChange, List<Blocker>> blockers) {
         warmUp.stop();
         long nowMillis = term.loop().wallMillis();
-        return CompletableFuture.supplyAsync(() -> plan(journal, request, look, blockers, nowMillis), background)
+        KeyCounter keys = surveyor.newCounter();
+        return CompletableFuture.supplyAsync(() -> plan(journal, request, look, keys, blockers, nowMillis), background)
                 .thenCompose(admission -> admission)
                 .thenCompose(admission -> fills.include(
                         admission,
                         journal,
                         beginsAgain(journal, request) ? Budget.UNLIMITED : budgetOf(request),
-                        surveyor));
+                        surveyor))
+                .whenComplete((_, failure) -> {
+                    if (failure == null || !Faults.mayPass(Futures.cause(failure))) {
+                        keys.forget();
+                    }
+                });
     }
 
     private CompletableFuture<Admission> plan(
             Journal journal,
             PlanRequest request,
             Look look,
+            KeyCounter keys,
             Function<PlannedChange, List<Blocker>> blockers,
             long nowMillis) {
         PlannedChange planned;
@@ -300,10 +306,10 @@ public final class Admissions {
             if (journal.running().isEmpty()) {
                 term.loop().execute(() -> announce.accept(planned.plan().transition()));
             }
-            return estimate(journal, request, look, blockers, planned.awaitingRehearsal());
+            return estimate(journal, request, look, keys, blockers, planned.awaitingRehearsal());
         }
         // The survey for the estimate goes on during the rehearsal.
-        CompletableFuture<Admission> estimated = estimate(journal, request, look, blockers, planned);
+        CompletableFuture<Admission> estimated = estimate(journal, request, look, keys, blockers, planned);
         if (!blockers.apply(planned).isEmpty()) {
             return estimated;
         }
@@ -315,8 +321,8 @@ public final class Admissions {
                     restartOf(journal, request).flatMap(Restart::failedRehearsal));
             return rehearsed
                     .safer()
-                    .map(safer ->
-                            estimate(journal, request, look, blockers, planned.carriedOutBy(safer, journal.live())))
+                    .map(safer -> estimate(
+                            journal, request, look, keys, blockers, planned.carriedOutBy(safer, journal.live())))
                     .orElse(estimated)
                     .thenApply(admission -> admission.leavingUnrehearsed(rehearsed.unreached()));
         } catch (Refusal refusal) {
@@ -365,6 +371,7 @@ public final class Admissions {
             Journal journal,
             PlanRequest request,
             Look look,
+            KeyCounter keys,
             Function<PlannedChange, List<Blocker>> blockers,
             PlannedChange planned) {
         Plan plan = planned.plan();
@@ -380,7 +387,7 @@ public final class Admissions {
             Estimate estimate = plan.tables().isEmpty() ? Estimate.OF_NOTHING : Estimate.OF_METADATA;
             return CompletableFuture.completedFuture(new Admission.Admitted(planned, Forecast.of(estimate)));
         }
-        Candidate candidate = candidate(journal, plan, budgetOf(request));
+        Candidate candidate = candidate(journal, plan, budgetOf(request), keys);
         UnaryOperator<Ruling> excuse =
                 isOwed(journal, request, planned) ? Ruling::whateverTheTraffic : ruling -> ruling;
         return rule(candidate, look, Duration.ZERO)
@@ -389,11 +396,11 @@ public final class Admissions {
                         beginsAgain(journal, request) || buildsImported(request, planned)
                                 ? Ruling::whateverTheEstimate
                                 : excuse)
-                .thenCompose(ruling -> secondCopy(journal, request, planned, ruling)
+                .thenCompose(ruling -> secondCopy(journal, request, planned, ruling, keys)
                         .thenCompose(cheaper -> cheaper.filter(
                                         copy -> blockers.apply(copy.planned()).isEmpty())
                                 .map(CompletableFuture::<Admission>completedFuture)
-                                .orElseGet(() -> conclude(journal, request, planned, ruling))));
+                                .orElseGet(() -> conclude(journal, request, planned, ruling, keys))));
     }
 
     /** Views that were kept fresh until one write came, and a change that was admitted, are not refused on a guess of their upkeep. */
@@ -422,10 +429,10 @@ public final class Admissions {
     }
 
     private CompletableFuture<Admission> conclude(
-            Journal journal, PlanRequest request, PlannedChange planned, Ruling ruling) {
+            Journal journal, PlanRequest request, PlannedChange planned, Ruling ruling, KeyCounter keys) {
         return ruling.objections.isEmpty()
                 ? CompletableFuture.completedFuture(new Admission.Admitted(planned, ruling.forecast))
-                : rebuildRemedy(journal, request, planned.plan()).thenApply(rebuild -> refused(ruling, rebuild));
+                : rebuildRemedy(journal, request, planned.plan(), keys).thenApply(rebuild -> refused(ruling, rebuild));
     }
 
     /**
@@ -433,7 +440,7 @@ public final class Admissions {
      * another plan and another survey, so it is tried only where there is time to gain.
      */
     private CompletableFuture<Optional<Admission.Admitted>> secondCopy(
-            Journal journal, PlanRequest request, PlannedChange planned, Ruling patching) {
+            Journal journal, PlanRequest request, PlannedChange planned, Ruling patching, KeyCounter keys) {
         Estimate patches = patching.forecast.estimate();
         if (patching.secondsLostToPatches < SECONDS_WORTH_A_SECOND_PLAN + patches.seconds() / 5) {
             return CompletableFuture.completedFuture(Optional.empty());
@@ -446,7 +453,7 @@ public final class Admissions {
                         sources,
                         each -> term.ledger().setAside().plan(each, journal, sources, request.options()))
                 .withObstacle(Set.of(ChangeClass.GREEN), "so many rows differ that a patch would take longer");
-        return rule(candidate(journal, plan, budgetOf(request)), Look.CLOSE, Duration.ZERO)
+        return rule(candidate(journal, plan, budgetOf(request), keys), Look.CLOSE, Duration.ZERO)
                 .thenApply(ruling -> Optional.of(ruling.forecast)
                         .filter(copy -> ruling.objections.isEmpty()
                                 && copy.estimate().seconds() < patches.seconds()
@@ -476,7 +483,7 @@ public final class Admissions {
                                 || saferThan(plan, journal, new PlanRequest(List.of(), options))
                                         .isPresent()
                         ? CompletableFuture.completedFuture(Optional.<Migration>empty())
-                        : rule(candidate(journal, plan, Budget.UNLIMITED), Look.GLANCE, Duration.ZERO)
+                        : glance(journal, plan)
                                 .thenApply(ruling -> Optional.of(old.carriedOutBy(
                                         PlannedChange.listing(
                                                 old.declarationEdits(),
@@ -494,7 +501,8 @@ public final class Admissions {
     }
 
     /** Present if letting every view go stale gives another plan, and that one would be admitted. */
-    private CompletableFuture<Optional<String>> rebuildRemedy(Journal journal, PlanRequest request, Plan refused) {
+    private CompletableFuture<Optional<String>> rebuildRemedy(
+            Journal journal, PlanRequest request, Plan refused, KeyCounter keys) {
         Plan plan = request.options().allowRebuild()
                 ? refused
                 : plan(journal, refused.next().sources(), request.options().allowingRebuild());
@@ -502,19 +510,24 @@ public final class Admissions {
         if (stale.equals(refused.rebuild().map(Rebuild::views))) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        return rule(candidate(journal, plan, budgetOf(request)), Look.CLOSE, Duration.ZERO)
+        return rule(candidate(journal, plan, budgetOf(request), keys), Look.CLOSE, Duration.ZERO)
                 .thenApply(ruling -> stale.filter(_ -> ruling.objections.isEmpty())
                         .map(views ->
                                 "--allow-rebuild, which lets these go stale meanwhile: " + String.join(", ", views)));
     }
 
-    private Candidate candidate(Journal journal, Plan plan, Budget budget) {
+    private CompletableFuture<Ruling> glance(Journal journal, Plan plan) {
+        return rule(candidate(journal, plan, Budget.UNLIMITED, surveyor.newCounter()), Look.GLANCE, Duration.ZERO);
+    }
+
+    private Candidate candidate(Journal journal, Plan plan, Budget budget, KeyCounter keys) {
         return new Candidate(
                 plan,
                 new Scope(journal.live().dataflow(), plan),
                 budget,
                 Speed.learntFrom(
-                        journal.history().reports(), term.shape(), term.loop().cores()));
+                        journal.history().reports(), term.shape(), term.loop().cores()),
+                keys);
     }
 
     private CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {
@@ -580,7 +593,7 @@ public final class Admissions {
             return CompletableFuture.completedFuture(ruling);
         }
         return CompletableFuture.completedFuture(ruling.scansWanted)
-                .thenComposeAsync(scans -> surveyor.count(scans, survey.observations()), term.loop())
+                .thenComposeAsync(scans -> candidate.keys.count(scans, survey.observations()), term.loop())
                 .thenComposeAsync(
                         counted -> counted.complete() || candidate.budget.isUnlimited()
                                 ? ruleOn(counted, candidate, look, deadline)

@@ -6,20 +6,15 @@ import dev.shunt.coordinator.term.Roster;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Observations;
 import dev.shunt.estimate.sample.Depth;
-import dev.shunt.estimate.sample.KeyHistogram;
-import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
-import dev.shunt.value.SqlException;
-import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -60,42 +55,8 @@ public final class Surveyor {
         return Futures.all(calls).thenApplyAsync(replies -> combine(stores, replies), term.loop());
     }
 
-    /** Call it on the loop. One scan follows another, to spare the nodes. It is incomplete if a shard was not counted. */
-    CompletableFuture<Survey> count(List<KeyScan> scans, Observations soFar) {
-        if (scans.isEmpty()) {
-            return CompletableFuture.completedFuture(new Survey(soFar, true));
-        }
-        KeyScan scan = scans.getFirst();
-        List<CompletableFuture<ToWorker.KeysCounted>> calls = term.state().generation().members().stream()
-                .map(node -> term.transport().call(node, ToWorker.COUNT_KEYS, scan))
-                .toList();
-        return Futures.all(calls)
-                .handle((replies, failure) -> failure == null ? sumOf(replies) : insteadOf(Futures.cause(failure)))
-                .thenComposeAsync(
-                        keys -> keys.map(all -> count(scans.subList(1, scans.size()), soFar.with(Map.of(scan, all))))
-                                .orElseGet(() -> CompletableFuture.completedFuture(new Survey(soFar, false))),
-                        term.loop());
-    }
-
-    /** Trying again would not make a scan cheaper. A count that shows no keys leaves the estimate to the samples. */
-    private static Optional<KeyHistogram> insteadOf(Throwable failure) {
-        LOG.warn("could not count a join's keys: {}", failure.getMessage());
-        return failure instanceof SqlException tooCostly && tooCostly.state() == SqlState.LIMIT_EXCEEDED
-                ? Optional.of(new KeyHistogram())
-                : Optional.empty();
-    }
-
-    /** Present if each shard was counted once. */
-    private Optional<KeyHistogram> sumOf(List<ToWorker.KeysCounted> replies) {
-        List<ShardId> shards = replies.stream()
-                .flatMap(reply -> reply.shards().stream())
-                .sorted()
-                .toList();
-        return shards.equals(term.shape().shards())
-                ? replies.stream()
-                        .map(reply -> KeyHistogram.decode(reply.histogram()))
-                        .reduce(KeyHistogram::plus)
-                : Optional.empty();
+    KeyCounter newCounter() {
+        return new KeyCounter(term, roster);
     }
 
     /** Call it on the loop. */
