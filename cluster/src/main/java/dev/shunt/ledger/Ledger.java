@@ -489,7 +489,7 @@ public final class Ledger implements LogApplier {
 
     private void reviewTwins(ClusterState before, boolean wasLoading) {
         Journal journal = state.journal();
-        int featureLevel = state.shape().map(ClusterShape::featureLevel).orElse(Format.FIRST_FEATURE_LEVEL);
+        int featureLevel = featureLevel();
         if (!twinned.all().isEmpty()) {
             twinned = twinned.after(state.published().point());
             // Whatever sets stores aside also takes a number from the journal.
@@ -625,18 +625,22 @@ public final class Ledger implements LogApplier {
         Optional<ClusterState> next =
                 journal.requeue(step, committed(), ended.generation().number()).map(ended::journalled);
         if (next.isPresent()) {
-            List<StoreId> stopped = journal.running(step.migration())
-                    .orElseThrow()
-                    .stoppedIn(journal.live().dataflow());
+            RunningMigration running = journal.running(step.migration()).orElseThrow();
+            List<StoreId> stopped = running.stoppedIn(journal.live().dataflow());
             if (!stopped.isEmpty()) {
                 String reason = "migration %d had stopped it, and begins again".formatted(step.migration());
-                setAside = setAside.with(
+                boolean staysReadable = featureLevel() >= 5;
+                setAside = setAside.withStopped(
                         new Step.SetAsideStores(stopped, SetAside.Cause.STOPPED, reason, step.atMillis()),
                         next.get(),
-                        false);
+                        running.freeze().filter(_ -> staysReadable));
             }
         }
         return moveTo(next);
+    }
+
+    private int featureLevel() {
+        return state.shape().map(ClusterShape::featureLevel).orElse(Format.FIRST_FEATURE_LEVEL);
     }
 
     /** Like the frontier, it never goes back. */

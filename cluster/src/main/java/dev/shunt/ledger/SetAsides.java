@@ -165,6 +165,12 @@ public record SetAsides(List<SetAside> all) {
                 .toList();
     }
 
+    /** Whether no epoch after that checkpoint computes the store. A replay up to a freeze still does. */
+    public boolean spare(StoreId store, Checkpoint checkpoint) {
+        return inForceAfter(checkpoint.point()).all.stream()
+                .anyMatch(group -> group.stores().contains(store));
+    }
+
     /** The next point at which an epoch must end. */
     Optional<CommitPoint> freezeAfter(CommitPoint point) {
         return all.stream()
@@ -227,6 +233,33 @@ public record SetAsides(List<SetAside> all) {
         }
         kept.add(added);
         return new SetAsides(List.copyOf(kept));
+    }
+
+    /**
+     * Adds the stores that a rebuild had stopped, when that goes back to the queue. With its freeze, the views go on answering where they
+     * stand, unless they need a store of another group.
+     */
+    SetAsides withStopped(Step.SetAsideStores step, ClusterState state, Optional<Freeze> ofRebuild) {
+        var groups = new ArrayList<>(with(step, state, false).all);
+        if (ofRebuild.isPresent() && groups.size() > all.size()) {
+            Freeze freeze = ofRebuild.get();
+            SetAside added = groups.removeLast();
+            Catalog catalog = state.journal().live().catalog();
+            Set<StoreId> lost =
+                    groups.stream().flatMap(group -> group.stores().stream()).collect(Collectors.toSet());
+            List<String> views = Downstream.views(added.stores(), catalog).stream()
+                    .filter(freeze.views()::contains)
+                    .filter(name -> {
+                        Catalog.Readable view = catalog.relations().get(name);
+                        return Stream.concat(view.stores(), catalog.clockStoresOf(view))
+                                .noneMatch(lost::contains);
+                    })
+                    .toList();
+            var images = new LinkedHashMap<>(freeze.images());
+            images.keySet().removeAll(lost);
+            groups.add(added.with(Optional.of(new Freeze(freeze.point(), views, images, freeze.dueAtMillis()))));
+        }
+        return new SetAsides(List.copyOf(groups));
     }
 
     /** How many numbers the newest group has taken for its images. */

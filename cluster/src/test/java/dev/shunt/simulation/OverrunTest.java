@@ -210,9 +210,6 @@ class OverrunTest {
 
     /** About one seed in ten shows it. */
     @Test
-    @ExpectedToFail(
-            value = "Deaths in the replay up to a set-aside view are not counted, so the view does not return",
-            withExceptions = AssertionError.class)
     void soDoesOneThatKillsThemInTheReplayOfEarlierWrites() {
         for (long seed = 1; seed <= 100; seed++) {
             start(seed, Setup.steady());

@@ -11,6 +11,7 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
@@ -20,6 +21,7 @@ import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
@@ -31,6 +33,9 @@ import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Only a view's own size keeps the cluster from building it again. */
@@ -213,9 +218,6 @@ class SetAsideRebuildsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A3: a view that is set aside waits for an overlapping migration that has stopped views",
-            withExceptions = AssertionError.class)
     void oneThatHasStoppedViewsKeepsNoOtherSetAside() {
         var options = new PlanOptions(false, true, true, Optional.of(TINY_SHARE));
         var _ = cluster.operator.begin(Change.REBUILD.target().toggle(Feature.WEIGHTS), options);
@@ -225,6 +227,56 @@ class SetAsideRebuildsTest {
         world.runFor(ofSeconds(25));
 
         assertThat(status().setAside()).as("what is still set aside").isEmpty();
+    }
+
+    /** The audit judges the rows. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itsViewsAnswerWhereTheyStoppedUntilItHasEnded(boolean failover) {
+        var options = new PlanOptions(false, true, true, Optional.of(TINY_SHARE));
+        var _ = cluster.operator.begin(Change.REBUILD.target().toggle(Feature.WEIGHTS), options);
+        world.runUntil("its freeze", Calm.PATIENCE, () -> journal().freeze().isPresent());
+        Freeze freeze = journal().freeze().orElseThrow();
+        long id = rehearsal.migration().id();
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1))));
+        cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(35));
+
+        setAside("spread");
+        world.runUntil("it make way", Calm.PATIENCE, () -> journal().running(id).isEmpty());
+        if (failover) {
+            rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
+        }
+        world.runFor(ofSeconds(15));
+
+        Client.Reading read =
+                rehearsal.await(cluster.member(new NodeId(0)).client().read(false, Duration.ZERO, _ -> true));
+        assertThat(read.rows().keySet()).containsAll(freeze.views());
+        assertThat(read.publication().setAside())
+                .anyMatch(group -> group.freeze().map(Freeze::point).equals(Optional.of(freeze.point())));
+        world.runFor(ofSeconds(60));
+        assertThat(ended(id).phase()).isEqualTo(Phase.DONE);
+        assertThat(status().setAside()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"METADATA", "GREEN"})
+    void aHoldMakesWayForAnApplyThatBuildsAFailedView(Change change) {
+        var options = new PlanOptions(false, false, false, Optional.empty()).holding(true);
+        long hold = rehearsal
+                .await(cluster.operator.begin(change.target(), options))
+                .orElseThrow()
+                .id();
+        beginAgain(hold);
+        setAside("by_customer", SetAside.Cause.TOO_LARGE);
+        world.runFor(ofSeconds(8));
+        assertThat(journal().running(hold).map(RunningMigration::phase)).contains(Phase.HELD);
+        assertThat(status().setAside()).isNotEmpty();
+
+        var _ = cluster.operator.applyUnchanged();
+        world.runFor(ofSeconds(30));
+
+        assertThat(status().setAside()).isEmpty();
+        assertThat(journal().running(hold).map(RunningMigration::phase)).contains(Phase.HELD);
     }
 
     private Migration beginWithAWindowOf(double timesItsBound) {

@@ -269,6 +269,10 @@ final class EpochFailureHandler {
                 .toList();
     }
 
+    private boolean isSpared(StoreId store) {
+        return term.ledger().setAside().spare(store, term.state().checkpoint());
+    }
+
     private boolean isBuilt(StoreId store) {
         Journal journal = term.state().journal();
         return !Objects.equals(
@@ -292,9 +296,7 @@ final class EpochFailureHandler {
         List<StoreId> culprits = deaths.culprits(
                 reports,
                 term.ledger()::originsOf,
-                store -> term.state().journal().dataflow().storesById().containsKey(store)
-                        && term.ledger().setAside().all().stream()
-                                .noneMatch(group -> group.stores().contains(store)),
+                store -> term.state().journal().dataflow().storesById().containsKey(store) && !isSpared(store),
                 this::isBuilt);
         if (!culprits.isEmpty()) {
             String reason = "nodes ran out of memory twice while computing it";
@@ -328,7 +330,7 @@ final class EpochFailureHandler {
                         .toList();
         var suspected = new HashSet<>(Downstream.neededOnlyBy(List.of(), live));
         reports.values().forEach(report -> suspected.addAll(report.interruptedIn()));
-        term.ledger().setAside().all().forEach(group -> group.stores().forEach(suspected::remove));
+        suspected.removeIf(this::isSpared);
         return Downstream.neededOnlyBy(replaced, live).stream()
                 .filter(suspected::contains)
                 .toList();

@@ -71,7 +71,14 @@ final class Restarts {
         return term.loop().since(last.noticedAt).compareTo(pause) >= 0
                 && !semantics.holdsBack(restart)
                 && restart.canBeginAt(term.ledger().frontierFor(entry.claim().footprint()))
+                && !(entry.submission().hold() && anApplyCanBuildAgain())
                 && (viewsCatchingUp().isEmpty() || !(entry.submission().hold() || isInTheWayOfARebuild(entry)));
+    }
+
+    private boolean anApplyCanBuildAgain() {
+        Journal journal = term.state().journal();
+        return SetAsideRebuilds.appliesThatBuildAgain(journal, term.ledger().setAside())
+                .anyMatch(apply -> journal.blockersOf(apply.id(), apply.claim()).isEmpty());
     }
 
     /** Only the cluster's own, and only if that waits for nothing but running migrations. Any other could be waiting for this one, however indirectly. */

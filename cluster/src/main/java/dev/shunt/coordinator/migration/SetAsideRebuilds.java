@@ -18,6 +18,7 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
+import dev.shunt.planner.Downstream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -27,6 +28,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -107,6 +109,8 @@ public final class SetAsideRebuilds {
                 id -> journal.running(id).isEmpty() && journal.queue().find(id).isEmpty());
         if (requestsUnderWay == 0 && readersWait) {
             inTheWay(journal).ifPresent(this::putBehind);
+        } else if (requestsUnderWay == 0) {
+            holdBeforeAnApply(journal, setAside).ifPresent(this::putBehind);
         }
         if (setAside.all().isEmpty()
                 || own.isPresent()
@@ -142,11 +146,36 @@ public final class SetAsideRebuilds {
                 .findFirst();
     }
 
-    /** One that has stopped views, or would pass its window, is promised as much as the views that are set aside. */
+    /** The cluster tries failed views again and again, which is not worth a hold's work. A person who asks has probably mended them. */
+    private static Optional<RunningMigration> holdBeforeAnApply(Journal journal, SetAsides setAside) {
+        return appliesThatBuildAgain(journal, setAside)
+                .map(apply -> journal.blockersOf(apply.id(), apply.claim()).stream()
+                        .map(blocker -> journal.running(blocker.migration())
+                                .filter(running -> running.migration().hold()))
+                        .toList())
+                .filter(holds -> holds.stream().allMatch(Optional::isPresent))
+                .flatMap(holds -> holds.stream().flatMap(Optional::stream))
+                .findFirst();
+    }
+
+    /** People's queued migrations that edit nothing, and build views that are set aside. */
+    static Stream<QueuedMigration> appliesThatBuildAgain(Journal journal, SetAsides setAside) {
+        return journal.queue().entries().stream()
+                .filter(queued ->
+                        queued.claim().onlyBuildsAgain() && !queued.submission().hold() && !isOwn(queued.submission()))
+                .filter(queued -> setAside.all().stream()
+                        .flatMap(group ->
+                                Downstream.views(group.stores(), journal.live().catalog()).stream())
+                        .anyMatch(queued.claim().footprint().changed()::contains));
+    }
+
+    /** One that would pass its window is promised as much as the views that are set aside. */
     private boolean canWait(RunningMigration running, QueuedMigration own) {
         Migration migration = running.migration();
         return term.loop().wallMillis() - own.submission().atMillis() >= PATIENCE.toMillis()
-                && running.canBeReplanned()
+                && !running.progress().finished()
+                // Below that level, the views that it has stopped could no longer be read.
+                && (running.standstill().isEmpty() || term.shape().featureLevel() >= 5)
                 && running.canBeRequeued()
                 && !migration.claim().changesSameViewsAs(own.claim())
                 && !madeWay.contains(migration.id())

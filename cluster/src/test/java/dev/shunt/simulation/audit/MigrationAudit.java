@@ -364,12 +364,15 @@ public final class MigrationAudit implements Observer {
         return live.taking(edited.get(migration), requested.getOrDefault(tokens.get(migration), live));
     }
 
-    /** Only for the cluster's own rebuild, if that waits for it, and never at the cost of a window or of views that stand still. */
+    /** Only for the cluster's own rebuild, if that waits for it, and never at the cost of a window. A hold also does for a person's. */
     private boolean mayMakeWay(Step.Requeue step, Commit commit) {
         Journal journal = commit.before().journal();
         Migration migration = journal.running(step.migration()).orElseThrow().migration();
         List<Long> inTheWay = journal.queue().entries().stream()
-                .filter(entry -> entry.submission().token().startsWith(SetAsideRebuilds.TOKEN_PREFIX))
+                .filter(entry -> entry.submission().token().startsWith(SetAsideRebuilds.TOKEN_PREFIX)
+                        || (migration.hold()
+                                && entry.claim().onlyBuildsAgain()
+                                && !entry.submission().hold()))
                 .flatMap(entry -> journal.blockersOf(entry.id(), entry.claim()).stream())
                 .map(Blocker::migration)
                 .toList();
@@ -381,8 +384,7 @@ public final class MigrationAudit implements Observer {
                 .sum();
         boolean keepsItsWindow = migration.windowMillis().stream()
                 .allMatch(window -> window - (step.atMillis() - migration.startedAtMillis()) > 2 * 1000 * seconds);
-        boolean canWait = migration.hold()
-                || (keepsItsWindow && migration.plan().rebuild().isEmpty());
+        boolean canWait = migration.hold() || keepsItsWindow;
         return canWait && inTheWay.contains(step.migration());
     }
 
