@@ -56,6 +56,7 @@ Now no epoch is split for a build (`BufferedWritesTest.noEpochIsSplitForABuild`:
 - While heavy writes keep coming, all views may lag 4 s more, for at most half of the time. Before, the heavy writer waited for the whole build, or all writers of its table for 7 s.
 - Each time that a migration falls behind still costs all shards one replay: twice at first, and then once a minute. A hold pays it after each catch-up.
 - The kept snapshot holds old runs of the sources on disk. Neither that nor a catch-up's work is in the estimate.
+  A hold that a catch-up takes near its `--max-disk` is built again, and not rolled back (`GrowingHoldTest`).
 
 ## A catch-up that outlasts the gap
 If a heavy write comes during every catch-up, something has to give.
@@ -78,6 +79,15 @@ If a heavy write comes during every catch-up, something has to give.
 ## What was run
 - `FallingBehindTest`: each golden plan misses writes at random, with failovers and as a full refresh, and is compared with PostgreSQL.
 - `OutpacedTest`, `SetAsideRebuildsTest`, `BufferedWritesTest`, `RestartsTest`, `OverrunTest`, `CostlyLoadTest`, `WriteGapTest`, the two storms of heavy writes in `RandomFaultsTest`, and `HeavyWriteIT`.
-- Three nodes of 1 GB on two busy cores, in a single run: four views over 300,000 sales of one shop, which was updated every 0.5 s. The migration fell behind twice, and was live in 24 s.
-  No write took over 0.4 s, the slowest `FLUSH` took 7.6 s, and `verify` found all views right.
-- Not run: a cluster of mixed releases, and the loss of a real node in mid-catch-up.
+- `EveryStepTest` and `TwoMigrationsTest`, before rounds and pauses were added.
+- Three nodes of 1 GB on three busy cores, once each. Five views were added over the sales of one shop, which was updated every 0.5 s beside small inserts. `verify` found all views right each time.
+
+| Run | Live after | Longest wait of the heavy writer | Of the others | Lag of an unrelated view |
+|---|---|---|---|---|
+| 300,000 sales | 25 s | 6.5 s | 0.5 s | 4.1 s |
+| The same, with a follower killed while it was behind | 29 s | 7.3 s | 0.8 s | 8.9 s |
+| 3,000,000 sales | 94 s | 21.6 s | 0.7 s | 4.6 s |
+| 600,000 sales, held and promoted | Ready in 27 s, promoted 24 s later | 6.7 s | 0.6 s | 4.6 s |
+| 300,000 sales at a share of 3%, in a rolling upgrade from `b213ac10`, beside a compiler | 41 s after level 5 | 8.0 s | 3.4 s | 13.4 s |
+
+A write that changes every row is the worst case for a catch-up, which retracts each and inserts it again. With 3,000,000 sales it took twice as long as a build from nothing.

@@ -10,6 +10,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.disk.SimulatedReplicas;
@@ -75,6 +76,26 @@ class GrowingHoldTest implements Observer {
         promised(() -> assertThat(most).as("its bytes on one node").isLessThanOrEqualTo(LIMIT_BYTES));
     }
 
+    /** A catch-up leaves the old rows, their retractions and the new rows on disk, until they are merged. */
+    @Test
+    void oneThatACatchUpHasTakenThereIsBuiltAgain() {
+        long held = hold();
+        Outpacing.begin(cluster, epoch -> epoch.writes().stream().anyMatch(writes -> writes.rows() > 0));
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 5, 1), 1))));
+        rehearsal.world.runFor(ofSeconds(1));
+
+        orders = 2_000;
+        rehearsal.world.runUntil(
+                "it give way",
+                Calm.PATIENCE,
+                () -> cluster.state().journal().running(held).isEmpty());
+        orders = 0;
+        rehearsal.world.runFor(ofSeconds(20));
+
+        assertThat(cluster.state().journal().running(held).map(RunningMigration::phase))
+                .contains(Phase.HELD);
+    }
+
     /** Simulated checkpoints have no files, so this weighs each by the orders that the shards have computed. */
     @Override
     @SuppressWarnings("unchecked") // That is the reply to such a request.
@@ -98,7 +119,7 @@ class GrowingHoldTest implements Observer {
         }
     }
 
-    private long holdAndWrite() {
+    private long hold() {
         cluster.traffic.stop();
         rehearsal.world.runFor(ofSeconds(30));
         var budget = new Budget(Optional.empty(), Optional.of(LIMIT_BYTES), Optional.empty(), Optional.empty());
@@ -111,11 +132,15 @@ class GrowingHoldTest implements Observer {
         rehearsal.world.watch(this);
         // So that a reply leaves only once it has been weighed.
         cluster.network.chargeFor(request -> request instanceof ToWorker.AwaitCheckpoint ? ofMillis(1) : Duration.ZERO);
+        return held.id();
+    }
 
+    private long holdAndWrite() {
+        long held = hold();
         rehearsal.await(rehearsal.write(IntStream.range(1_000, 3_000)
                 .mapToObj(id -> new Put("orders", id, List.of(1, 5, 1), 1))
                 .toList()));
         rehearsal.world.runFor(ofSeconds(20));
-        return held.id();
+        return held;
     }
 }

@@ -40,6 +40,7 @@ final class Checkpointer {
     private final Roster roster;
     private final GenerationWorkers workers;
     private final ReplayDebt debt;
+    private final CatchUps catchUps;
     private final CheckpointCopies copies;
     private boolean saving;
     private boolean onOneHost;
@@ -57,7 +58,8 @@ final class Checkpointer {
 
     private record Cut(CheckpointId parent, List<FillProgress> progress) {}
 
-    Checkpointer(LeaderTerm term, Roster roster, GenerationWorkers workers, ReplayDebt debt) {
+    Checkpointer(LeaderTerm term, Roster roster, GenerationWorkers workers, ReplayDebt debt, CatchUps catchUps) {
+        this.catchUps = catchUps;
         this.debt = debt;
         this.term = term;
         this.roster = roster;
@@ -192,7 +194,7 @@ final class Checkpointer {
             roster.saved(checkpoint.id(), holders);
             saving = false;
             debt.recorded();
-            HoldLimits.enforce(term, saved);
+            HoldLimits.enforce(term, catchUps, saved);
             pressureAfterEpoch = 0;
             lastSave = term.loop().since(cutAt);
         });

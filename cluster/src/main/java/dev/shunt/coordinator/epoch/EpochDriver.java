@@ -115,7 +115,7 @@ final class EpochDriver {
         this.roster = roster;
         this.workers = workers;
         this.pace = pace;
-        checkpoints = new Checkpointer(term, roster, workers, debt);
+        checkpoints = new Checkpointer(term, roster, workers, debt, catchUps);
         stamper = new Stamper(term);
         handover = new Handover(term.loop(), checkpoints);
         dataflows = new DataflowSender(workers);

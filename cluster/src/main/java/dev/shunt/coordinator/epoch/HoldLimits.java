@@ -18,6 +18,9 @@ final class HoldLimits {
     /** A smaller gain is not merged with the runs that were built, and admission has counted a merge of those alone. */
     private static final double GROWTH_BEFORE_A_MERGE = 1.25;
 
+    private static final String AFTER_A_CATCH_UP =
+            "it begins again, because a write changes too many of its rows to catch up within --max-disk";
+
     private HoldLimits() {}
 
     /** The most that a version may soon take, if it has {@code taken} bytes now, of which {@code kept} stay. A merge writes those once more. */
@@ -25,8 +28,11 @@ final class HoldLimits {
         return kept > GROWTH_BEFORE_A_MERGE * built ? Math.max(taken, 2 * kept) : taken;
     }
 
-    /** Rolls back those that have nearly reached their limit on some node. */
-    static void enforce(LeaderTerm term, ToWorker.Saved saved) {
+    /**
+     * Rolls back those that have nearly reached their limit on some node. One that has fallen behind is built again instead, as a catch-up
+     * keeps both the old rows and their retractions.
+     */
+    static void enforce(LeaderTerm term, CatchUps catchUps, ToWorker.Saved saved) {
         for (RunningMigration running : term.state().journal().running()) {
             long id = running.migration().id();
             long bytes = soonNeeded(
@@ -38,14 +44,17 @@ final class HoldLimits {
                     .budget()
                     .flatMap(Budget::diskBytes)
                     .filter(limit -> running.phase() == Phase.HELD && bytes > MOST_OF_THE_LIMIT * limit)
-                    .map(limit ->
-                            "it came to need %s of disk while it was held, with the copy that a merge makes, and --max-disk is %s. Apply it again with a larger limit"
-                                    .formatted(Units.size(bytes), Units.size(limit)))
-                    .ifPresent(reason -> term.afterwards(
-                            term.append(
-                                    new Step.RollBack(id, reason, term.loop().wallMillis())),
-                            () -> {}));
+                    .<Step>map(limit -> running.isHeldButBehind() || catchUps.hasFallenBehind(running)
+                            ? new Step.Requeue(id, AFTER_A_CATCH_UP, term.loop().wallMillis())
+                            : new Step.RollBack(
+                                    id, outgrown(bytes, limit), term.loop().wallMillis()))
+                    .ifPresent(step -> term.afterwards(term.append(step), () -> {}));
         }
+    }
+
+    private static String outgrown(long bytes, long limit) {
+        return "it came to need %s of disk while it was held, with the copy that a merge makes, and --max-disk is %s. Apply it again with a larger limit"
+                .formatted(Units.size(bytes), Units.size(limit));
     }
 
     private static long most(Map<NodeId, Long> bytes) {
