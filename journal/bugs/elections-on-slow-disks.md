@@ -13,3 +13,18 @@ A longer timeout would move it further, and slow every failover.
 
 **Wrong guesses.** The shared question for the frontier, and the wait for first reports. The message is that of a read that never had anyone to ask,
 and both come into play only after a coordinator has been elected.
+
+## K20: the limit of 500 ms a flush
+**Found by** the work above, which left it.
+
+**Cause.** Two timeouts. The candidate gave up before a voter had flushed, and a voter that had voted stood itself 1 to 1.5 s later, while its vote was still on its way.
+
+**Fix.** `VoteRequests`. A pre-vote needs no disk, so it shows who is alive. The candidate waits up to 15 s for the votes of those, and 0.2 s for the others.
+A voter asks the candidate that it has voted for before it stands, and that objects while it counts. A follower still misses its leader after 1 to 1.5 s.
+
+To double the timeout after each failed election was reasoned and not built: it wastes two or three rounds of 4 s, and slows the election after a split vote on fast disks.
+
+**Test.** `SlowVotesTest`.
+
+**Cost.** Ratis has no setting for this, so `ElectionTimeouts` sets one of its private flags. A candidate that dies just after a vote costs its voters 0.5 s more.
+Beside `b213ac10`, whose nodes ignore the objection, the old limit may stay.

@@ -94,7 +94,10 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
     public void start(boolean founded) {
         thread.execute(() -> orFail(() -> member.start(founded)));
         var _ = thread.scheduleWithFixedDelay(() -> orFail(member::tick), 0, Member.TICK_MILLIS, MILLISECONDS);
-        serve(LogMessages.VOTE, thread, request -> member.vote(Candidacy.parse(request)));
+        transport.serve(LogMessages.VOTE, (from, request) -> {
+            expect(from);
+            return on(Runnable::run, () -> Candidacy.parse(request)).thenCompose(this::vote);
+        });
         serve(LogMessages.VOUCH, thread, member::vouch);
         serve(LogMessages.STAND, thread, member::stand);
         serve(LogMessages.APPEND, thread, member::follow);
@@ -214,6 +217,13 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
             expect(from);
             return on(executor, () -> service.answer(request));
         });
+    }
+
+    private CompletableFuture<byte[]> vote(Candidacy candidacy) {
+        return member.voter()
+                .flatMap(voter -> voter.objectionTo(candidacy))
+                .map(CompletableFuture::completedFuture)
+                .orElseGet(() -> on(thread, () -> member.vote(candidacy)));
     }
 
     private Void keepAlive(byte[] request) throws IOException {

@@ -4,7 +4,6 @@ import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.log.raft.LogMessages;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.Eventually;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
@@ -18,7 +17,6 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteRequestProto;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A voter flushes three times before it answers a candidate. Here each flush takes a second. */
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
@@ -29,9 +27,6 @@ class SlowVotesTest {
     private final AtomicInteger votes = new AtomicInteger();
 
     @Test
-    @ExpectedToFail(
-            value = "An election always times out after 1.5 s, so none ends while the voters' disks are slow",
-            withExceptions = BrokenPromise.class)
     void aLeaderIsElectedInTheEnd() throws IOException {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.writeLittle();

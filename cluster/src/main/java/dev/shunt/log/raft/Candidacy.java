@@ -27,6 +27,11 @@ public record Candidacy(RequestVoteRequestProto request) {
         return RatisNames.node(request.getServerRequest().getRequestorId());
     }
 
+    /** The one that is asked. */
+    NodeId voter() {
+        return RatisNames.node(request.getServerRequest().getReplyId());
+    }
+
     /** The candidate, as Ratis names it in a persisted vote. */
     public String candidate() {
         return request.getServerRequest().getRequestorId().toStringUtf8();
@@ -47,6 +52,15 @@ public record Candidacy(RequestVoteRequestProto request) {
 
     /** An answer that is given without Ratis, by a voter that is then in {@code term}. */
     public byte[] answer(boolean granted, long term) {
+        return reply(granted, term).build().toByteArray();
+    }
+
+    /** A refusal that also tells the candidate not to ask others. Ratis never sees that flag, and earlier releases ignore it. */
+    byte[] objection() {
+        return reply(false, term()).setShouldShutdown(true).build().toByteArray();
+    }
+
+    private RequestVoteReplyProto.Builder reply(boolean granted, long term) {
         return RequestVoteReplyProto.newBuilder()
                 .setServerReply(RaftRpcReplyProto.newBuilder()
                         .setRequestorId(request.getServerRequest().getRequestorId())
@@ -54,8 +68,6 @@ public record Candidacy(RequestVoteRequestProto request) {
                         .setRaftGroupId(request.getServerRequest().getRaftGroupId())
                         .setCallId(request.getServerRequest().getCallId())
                         .setSuccess(granted))
-                .setTerm(term)
-                .build()
-                .toByteArray();
+                .setTerm(term);
     }
 }

@@ -27,6 +27,7 @@ import java.util.concurrent.locks.LockSupport;
 import java.util.function.Predicate;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesReplyProto;
 import org.apache.ratis.proto.RaftProtos.AppendEntriesRequestProto;
+import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
 import org.apache.ratis.proto.RaftProtos.StartLeaderElectionRequestProto;
 import org.apache.ratis.protocol.ClientId;
 import org.apache.ratis.protocol.RaftGroup;
@@ -56,6 +57,8 @@ public final class RaftVoter implements AutoCloseable {
     private final Host host;
     private final NodeId self;
     private final ConfigurationGuard configurations = new ConfigurationGuard();
+    private final ElectionTimeouts settings;
+    private final VoteRequests voteRequests;
     private final RatisRpc rpc;
     private final Machine machine;
     private final RaftServer server;
@@ -77,13 +80,15 @@ public final class RaftVoter implements AutoCloseable {
         self = host.transport().self();
         host.disk().prepare(contents, floor.term(), RatisNames.id(self).toString());
         contents.snapshot().ifPresent(file -> earlierSnapshots.add(file.last().index()));
-        rpc = new RatisRpc(host, configurations);
+        settings = new ElectionTimeouts(host.budget().toProperties(host.disk().ratisFolder()));
+        voteRequests = new VoteRequests(host, this::extendElection);
+        rpc = new RatisRpc(host, configurations, voteRequests);
         machine = new Machine(host, contents.snapshot(), this::termLed, this::purgeBehind, this::markIfOnlyCopy);
         server = RaftServer.newBuilder()
                 .setServerId(RatisNames.id(self))
                 .setGroup(RaftGroup.valueOf(RatisNames.GROUP, RatisNames.peers(firstVoters)))
                 .setOption(RaftStorage.StartupOption.RECOVER)
-                .setProperties(host.budget().toProperties(host.disk().ratisFolder()))
+                .setProperties(settings)
                 .setParameters(rpc.asParameters())
                 .setStateMachine(machine)
                 .build();
@@ -256,6 +261,7 @@ public final class RaftVoter implements AutoCloseable {
     }
 
     public byte[] stand(byte[] request) throws IOException {
+        extendElection();
         return server.startLeaderElection(StartLeaderElectionRequestProto.parseFrom(request))
                 .toByteArray();
     }
@@ -280,12 +286,20 @@ public final class RaftVoter implements AutoCloseable {
                 .build());
     }
 
+    /** The answer to a pre-vote that would spoil this voter's own election. Does not block. */
+    public Optional<byte[]> objectionTo(Candidacy rival) {
+        return rival.isTrial() && voteRequests.isCounting() ? Optional.of(rival.objection()) : Optional.empty();
+    }
+
     public byte[] vote(Candidacy candidacy) throws IOException {
-        byte[] reply = server.requestVote(candidacy.request()).toByteArray();
+        RequestVoteReplyProto reply = server.requestVote(candidacy.request());
         if (!candidacy.isTrial()) {
+            if (reply.getServerReply().getSuccess()) {
+                voteRequests.votedFor(candidacy);
+            }
             host.disk().syncNames();
         }
-        return reply;
+        return reply.toByteArray();
     }
 
     /** Returns once all that the reply acknowledges has been flushed. */
@@ -321,6 +335,9 @@ public final class RaftVoter implements AutoCloseable {
         machine.committedUpTo(division.getRaftLog().getLastCommittedIndex());
         if (voterSet().all().size() == 1 && termLed().isPresent()) {
             machine.snapshotAfterACheckpoint();
+        }
+        if (division.getInfo().getLeaderId() != null) {
+            voteRequests.leaderIsKnown();
         }
         boolean lost = leads() && !voterSet().hasMajorityIn(selfAnd(Replicator::answers));
         checksWithoutMajority = lost ? checksWithoutMajority + 1 : 0;
@@ -359,6 +376,10 @@ public final class RaftVoter implements AutoCloseable {
 
     public static <T> CompletableFuture<T> notLeading() {
         return Appends.refusal("This node does not lead the log");
+    }
+
+    private void extendElection() {
+        settings.extendElectionOf(division);
     }
 
     private OptionalLong termLed() {

@@ -5,7 +5,6 @@ import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.Collection;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.ratis.conf.Parameters;
@@ -35,6 +34,7 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
 
     private final Host host;
     private final ConfigurationGuard configurations;
+    private final VoteRequests voteRequests;
     private final AtomicBoolean canvassed = new AtomicBoolean();
     private final Map<NodeId, Replicator> replicators = new ConcurrentHashMap<>();
 
@@ -51,7 +51,8 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
         }
     }
 
-    RatisRpc(Host host, ConfigurationGuard configurations) {
+    RatisRpc(Host host, ConfigurationGuard configurations, VoteRequests voteRequests) {
+        this.voteRequests = voteRequests;
         this.configurations = configurations;
         this.host = host;
     }
@@ -67,9 +68,9 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
         return replicators.values().stream().filter(Replicator::isRunning).toList();
     }
 
-    /** Whether a vote has been asked for since the last call. */
+    /** Whether a vote has been asked for since the last call, or is still awaited. */
     boolean hasCanvassed() {
-        return canvassed.getAndSet(false);
+        return canvassed.getAndSet(false) || voteRequests.isCounting();
     }
 
     @Override
@@ -85,16 +86,8 @@ final class RatisRpc implements ServerFactory, RaftServerRpc {
         if (!host.trusted().getAsBoolean() || !configurations.isSound()) {
             throw new IOException("This voter may not stand before it has caught up");
         }
-        NodeId voter = RatisNames.node(request.getServerRequest().getReplyId());
-        CompletableFuture<byte[]> call = host.transport().call(voter, LogMessages.VOTE, request.toByteArray());
-        if (!request.getPreVote()) {
-            // The candidate's own vote must be durable before it counts another. It flushes while the voter does, as
-            // both must end within one election timeout.
-            host.disk().syncNames();
-        }
-        byte[] reply = IOUtils.getFromFuture(call, () -> voter);
         // A former voter finds out that it is one by itself, and then closes in good order.
-        return RequestVoteReplyProto.parseFrom(reply).toBuilder()
+        return voteRequests.ask(new Candidacy(request)).toBuilder()
                 .setShouldShutdown(false)
                 .build();
     }

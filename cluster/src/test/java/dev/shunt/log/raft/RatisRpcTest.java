@@ -48,7 +48,7 @@ class RatisRpcTest implements CallsOnly {
 
     private boolean requestVote() throws IOException {
         var host = new Host(this, new LogDisk(folder), null, new RaftSettings(1 << 20), () -> true, _ -> {});
-        return new RatisRpc(host, new ConfigurationGuard())
+        return new RatisRpc(host, new ConfigurationGuard(), new VoteRequests(host, () -> {}))
                 .requestVote(request)
                 .getServerReply()
                 .getSuccess();
