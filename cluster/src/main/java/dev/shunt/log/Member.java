@@ -45,6 +45,7 @@ final class Member {
     private static final int TICKS_OF_LISTENING = 20;
     private static final int TICKS_OF_NEGLECT = 30;
     private static final int TICKS_BETWEEN_COMPLAINTS = 300;
+ private static final int TICKS_UNTIL_A_DELAY_IS_LOGGED = 50;
 
     private final NodeId self;
     private final Host host;
@@ -64,6 +65,7 @@ final class Member {
     private Optional<Floor> floor = Optional.empty();
     private Optional<byte[]> initialState = Optional.empty();
     private long ticks;
+ private long ticksOfDelay;
     private long tickOfLeaderCall = -TICKS_OF_NEGLECT;
 
     Member(
@@ -127,6 +129,7 @@ final class Member {
             survey.refresh(voterSet.all());
         }
         review();
+        logDelay();
         if (++ticks % TICKS_BETWEEN_COMPLAINTS == 0 && voting && floor.isEmpty()) {
             LOG.warn(
                     "This node cannot tell whether its log is complete until more of the nodes {} answer with an intact"
@@ -134,6 +137,14 @@ final class Member {
                     voters().size() <= 2 ? survey.expected() : voters(),
                     intact ? "intact" : "empty or damaged",
                     survey.reports().keySet());
+        }
+    }
+
+    private void logDelay() {
+        Optional<String> delay = voter.flatMap(RaftVoter::delay);
+        ticksOfDelay = delay.isPresent() ? ticksOfDelay + 1 : 0;
+        if (ticksOfDelay % TICKS_BETWEEN_COMPLAINTS == TICKS_UNTIL_A_DELAY_IS_LOGGED) {
+            LOG.warn("Nobody coordinates yet: {}", delay.orElseThrow());
         }
     }
 

@@ -41,8 +41,6 @@ class RatisLogTest {
 
     /** Entries are counted, as the time that they take depends on the machine. All of these were applied before the restart. */
     @Test
-    @ExpectedToFail(
-            "After a restart of all, nobody coordinates until the leader has replayed its log since the last snapshot")
     void aRestartOfAllDoesNotWaitForAReplayOfTheWholeLog() throws IOException {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.write(1_200, 20);

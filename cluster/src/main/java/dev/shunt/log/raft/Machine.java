@@ -1,5 +1,6 @@
 package dev.shunt.log.raft;
 
+import java.time.Duration;
 import dev.shunt.log.DigestMark;
 import dev.shunt.log.LogApplier;
 import dev.shunt.log.disk.CommitMark;
@@ -41,8 +42,13 @@ final class Machine extends BaseStateMachine {
     /** What Ratis keeps in memory for an entry, roughly, so that many small ones lead to a snapshot too. */
     private static final int ENTRY_OVERHEAD_BYTES = 256;
 
-    /** Snapshots that only follow checkpoints take at most a tenth of one thread's time. */
-    private static final int REST_PER_WRITING_TIME = 9;
+    /** A restart should have to replay no more than this many entries, nor for longer than this. */
+    private static final int REPLAY_ENTRIES = 1_000;
+
+    private static final Duration REPLAY_TIME = Duration.ofMillis(500);
+
+    /** Snapshots that only shorten the replay take at most a fiftieth of one thread's time. */
+    private static final int REST_PER_WRITING_TIME = 49;
 
     private final Host host;
     private final LogApplier applier;
@@ -64,6 +70,8 @@ final class Machine extends BaseStateMachine {
     /** What those entries grow by when they are decompressed. */
     private long expansionSinceSnapshot;
 
+    private long replayNanos;
+ private long replayEntries;
     private long snapshotTriedAt;
     private long checkpointInSnapshot;
     private volatile long restedAtNanos = System.nanoTime();
@@ -74,7 +82,7 @@ final class Machine extends BaseStateMachine {
     /**
      * @param snapshot what the applier has just been restored from
      * @param termLed the term in which this voter leads and has applied all earlier entries
-     * @param onSnapshot takes the last index of each new snapshot, once that is durable
+     * @param onSnapshot takes the last index of each snapshot behind which the log may be trimmed, once that is durable
      * @param beforeApplying takes an entry's index before anyone hears of the entry, and may block
      */
     Machine(
@@ -146,10 +154,13 @@ final class Machine extends BaseStateMachine {
         orDie(() -> {
             lastApplied =
                     Optional.of(new Applied(new LogPosition(entry.getTerm(), entry.getIndex()), voters.orElseThrow()));
+            long start = System.nanoTime();
             byte[] reply = apply(
                     lastApplied.get().position,
                     entry.getStateMachineLogEntry().getLogData().toByteArray());
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
+            replayNanos += System.nanoTime() - start;
+ replayEntries++;
             snapshotIfDue(entry);
             result.complete(Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
         });
@@ -209,27 +220,44 @@ final class Machine extends BaseStateMachine {
                 && bytesSinceSnapshot >= snapshotBytes
                 && bytesSinceSnapshot + expansionSinceSnapshot >= host.budget().snapshotAfterBytes()) {
             beginSnapshot();
+        } else {
+            shortenReplay();
+        }
+    }
+
+    /** The log is not trimmed behind these snapshots, or a follower that was away for a second would need one. */
+    synchronized void shortenReplay() {
+        if ((replayEntries >= REPLAY_ENTRIES || replayNanos >= REPLAY_TIME.toNanos())
+                && System.nanoTime() - restedAtNanos >= 0
+                && writing.isDone() && !writer.isShutdown()) {
+            beginSnapshot(_ -> {});
         }
     }
 
     private void beginSnapshot() {
-        Applied last = lastApplied.orElseThrow();
         bytesSinceSnapshot = 0;
         expansionSinceSnapshot = 0;
+        beginSnapshot(onSnapshot);
+    }
+
+    private void beginSnapshot(LongConsumer onWritten) {
+        Applied last = lastApplied.orElseThrow();
+        replayEntries = 0;
+        replayNanos = 0;
         snapshotTriedAt = last.position.index();
         checkpointInSnapshot = applier.checkpointNumber();
         LogApplier.Snapshot state = applier.snapshot();
-        writing = CompletableFuture.runAsync(() -> orDie(() -> write(last.position, last.voters, state)), writer);
+        writing = CompletableFuture.runAsync(() -> orDie(() -> write(last.position, last.voters, state, onWritten)), writer);
     }
 
-    private void write(LogPosition last, LogEntryProto votersThen, LogApplier.Snapshot state) {
+    private void write(LogPosition last, LogEntryProto votersThen, LogApplier.Snapshot state, LongConsumer onWritten) {
         long start = System.nanoTime();
         try {
             SnapshotFile written = host.disk().snapshots().write(last, votersThen, state::writeTo);
             restedAtNanos = System.nanoTime() + REST_PER_WRITING_TIME * (System.nanoTime() - start);
             snapshotBytes = Files.size(written.path());
             snapshot = Optional.of(written);
-            onSnapshot.accept(last.index());
+            onWritten.accept(last.index());
         } catch (IOException e) {
             LOGGER.warn("Cannot write a snapshot, so the log keeps growing: {}", e.toString());
         }

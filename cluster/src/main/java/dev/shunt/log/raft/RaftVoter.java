@@ -130,6 +130,18 @@ public final class RaftVoter implements AutoCloseable {
         return division.getInfo().isLeader();
     }
 
+    /** What keeps the log from having a coordinator, as far as this voter knows. */
+    public Optional<String> delay() {
+        DivisionInfo info = division.getInfo();
+        if (info.getLeaderId() == null) {
+            return Optional.of("the voters %s have elected no leader, by term %d".formatted(voterSet().all(), term()));
+        } else if (info.isLeader() && !info.isLeaderReady()) {
+            return Optional.of("this node is elected, and of its log's %d entries %d are committed and %d applied"
+                    .formatted(division.getRaftLog().getNextIndex(), division.getRaftLog().getLastCommittedIndex() + 1, info.getLastAppliedIndex() + 1));
+        }
+        return Optional.empty();
+    }
+
     public VoterSet voterSet() {
         return RatisNames.voterSet(division.getRaftConf());
     }
@@ -336,6 +348,7 @@ public final class RaftVoter implements AutoCloseable {
         if (voterSet().all().size() == 1 && termLed().isPresent()) {
             machine.snapshotAfterACheckpoint();
         }
+        machine.shortenReplay();
         if (division.getInfo().getLeaderId() != null) {
             voteRequests.leaderIsKnown();
         }
