@@ -12,8 +12,10 @@ A load that cannot get its copies within 12 s is abandoned, and its client gets 
 
 Incarnations in the manifest would have needed a new feature level, and gateways that all know it. This way changes no record, and the ledger's own rule stays as it was.
 
-**What is left.** A copy counts by its name, so one that rots between its flush and the commit counts too. `FileKeeper` finds that afterwards. No command gives up a load that `b213ac10` committed without any copy.
+From feature level 5, each holder reads its copies against their checksums before the gateway asks to commit, and again every few seconds while the commit waits. One that is damaged is made anew.
+
+**What is left.** Damage after the last reading is found only by `FileKeeper`, as is damage after the commit. A holder that reads less than 20 MB/s is not waited for, and its unread copies count. No command gives up a load that `b213ac10` committed without any copy.
 
 **Test.** `LoadCopiesTest`.
 
-**Cost.** One more round of small messages for each load.
+**Cost.** One more round of small messages for each load. At level 5 there are two more, and each holder reads the load once more before the commit.

@@ -1,5 +1,8 @@
 package dev.shunt.load;
 
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Set;
+import dev.shunt.value.Since;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeptFiles;
@@ -27,6 +30,14 @@ public final class LoadFiles {
             new Endpoint<>("fetch-file", LoadFile.Name.class, byte[].class);
     static final Endpoint<Long, Stock> LIST = new Endpoint<>("list-files", Long.class, Stock.class);
 
+    static final int CHECK_LEVEL = 5;
+
+    /** The node reads its copies, and lists those that are damaged no more. */
+    @Since(CHECK_LEVEL)
+    static final Endpoint<Expected, Void> CHECK = new Endpoint<>("check-files", Expected.class, Void.class);
+
+    record Expected(List<LoadFile> files) {}
+
     record Delivery(LoadFile file, ChangeBlock changes) {}
 
     record Stock(List<LoadFile.Name> names) {}
@@ -38,6 +49,7 @@ public final class LoadFiles {
     private final Transport transport;
     private final LoadDisk loadDisk;
     private final Executor disk;
+    private final Set<LoadFile.Name> damaged = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean sweeping = new AtomicBoolean();
 
     /** Begins to serve the other nodes. */
@@ -46,11 +58,12 @@ public final class LoadFiles {
         this.loadDisk = loadDisk;
         this.disk = disk;
         transport.serve(STORE, (_, delivery) -> keep(delivery));
+        transport.serve(CHECK, (_, expected) -> CompletableFuture.runAsync(() -> expected.files.forEach(this::check), disk));
         transport.serve(FETCH, (_, name) -> onDisk(() -> loadDisk.read(name)));
         transport.serve(
                 LIST,
                 (_, load) -> CompletableFuture.completedFuture(new Stock(loadDisk.names().stream()
-                        .filter(name -> name.load() == load)
+                        .filter(name -> name.load() == load && !damaged.contains(name))
                         .toList())));
     }
 
@@ -77,6 +90,7 @@ public final class LoadFiles {
         var _ = onDisk(() -> {
                     for (LoadFile.Name name : needless) {
                         loadDisk.delete(name);
+damaged.remove(name);
                     }
                     return null;
                 })
@@ -91,12 +105,29 @@ public final class LoadFiles {
         return new FileCopier(transport).list(node, load);
     }
 
+    CompletableFuture<Void> check(NodeId node, List<LoadFile> files) {
+        return transport.call(node, CHECK, new Expected(files));
+    }
+
+    private void check(LoadFile file) {
+        try {
+            if (!file.matches(loadDisk.read(file.name()))) {
+                throw new IOException("it is damaged");
+            }
+        } catch (IOException e) {
+            if (loadDisk.names().contains(file.name()) && damaged.add(file.name())) {
+                LOG.warn("this node's copy of {} does not count: {}", file.name(), e.getMessage());
+            }
+        }
+    }
+
     private CompletableFuture<Void> keep(Delivery delivery) {
         return onDisk(() -> {
             if (!delivery.file.matches(delivery.changes.bytes())) {
                 throw new IOException(delivery.file.name() + " was damaged on its way");
             }
             loadDisk.write(delivery.file.name(), delivery.changes.bytes());
+damaged.remove(delivery.file.name());
             return null;
         });
     }

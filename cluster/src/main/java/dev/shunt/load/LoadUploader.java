@@ -1,5 +1,7 @@
 package dev.shunt.load;
 
+import dev.shunt.topology.ClusterShape;
+import java.util.Collection;
 import dev.shunt.load.LoadFiles.Delivery;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
@@ -23,6 +25,8 @@ import java.util.stream.Stream;
 public final class LoadUploader {
     private static final Duration PATIENCE = Duration.ofSeconds(12);
     private static final Duration RETRY_DELAY = Duration.ofMillis(100);
+    private static final Duration CHECK_PATIENCE = Duration.ofSeconds(1);
+    private static final long CHECKED_BYTES_EACH_MILLISECOND = 20_000;
 
     private final EventLoop loop;
     private final LoadFiles loadFiles;
@@ -45,6 +49,24 @@ public final class LoadUploader {
         return deliverOnce(delivery, routes)
                 .exceptionallyCompose(_ ->
                         persist(() -> coordinator.apply(again).thenCompose(newer -> deliverOnce(delivery, newer))));
+    }
+
+    /**
+     * Has the holders read their copies, so that {@link #confirm} counts none that is damaged. It never fails, and does not wait for
+     * a disk that hangs.
+     */
+    public CompletableFuture<?> check(List<LoadFile> files, ClusterShape shape, Collection<NodeId> usable) {
+        var checks = new ArrayList<CompletableFuture<Void>>();
+        for (NodeId node : usable) {
+            List<LoadFile> held = files.stream().filter(file -> file.holders().contains(node)).toList();
+            if (!held.isEmpty() && shape.featureLevel() >= LoadFiles.CHECK_LEVEL) {
+                CompletableFuture<Void> check = loadFiles.check(node, held).exceptionally(_ -> null);
+                long bytes = held.stream().mapToLong(LoadFile::bytes).sum();
+                loop.schedule(CHECK_PATIENCE.plusMillis(bytes / CHECKED_BYTES_EACH_MILLISECOND), () -> check.complete(null));
+                checks.add(check);
+            }
+        }
+        return Futures.all(checks);
     }
 
     /**

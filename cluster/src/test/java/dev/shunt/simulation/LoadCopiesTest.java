@@ -1,5 +1,7 @@
 package dev.shunt.simulation;
 
+import java.util.function.Consumer;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.database.Database.Outcome;
@@ -41,6 +43,24 @@ class LoadCopiesTest {
         assertThat(failureOf(loadAndLose(3)))
                 .hasCauseInstanceOf(SqlException.class)
                 .hasMessageContaining("not committed");
+    }
+
+    @Test
+    void copiesThatAreDamagedBeforeTheCommitAreMadeAgain() {
+        LoadFile file = rehearsal.await(loadAnd(2, LoadCopiesTest::damage)).files().findFirst().orElseThrow();
+
+        assertThat(file.holders())
+                .hasSize(3)
+                .allMatch(node -> file.matches(cluster.disk(node).loadFiles().get(file.name())));
+    }
+
+    @Test
+    void aLoadWhoseCopiesAreAllDamagedFails() {
+        assertThat(failureOf(loadAnd(3, LoadCopiesTest::damage))).hasMessageContaining("not committed");
+    }
+
+    private static void damage(Map<LoadFile.Name, byte[]> files) {
+        files.replaceAll((_, bytes) -> new byte[bytes.length]);
     }
 
     @Test
@@ -127,12 +147,16 @@ class LoadCopiesTest {
     }
 
     private CompletableFuture<LoadManifest> loadAndLose(int copies) {
+        return loadAnd(copies, Map::clear);
+    }
+
+    private CompletableFuture<LoadManifest> loadAnd(int copies, Consumer<Map<LoadFile.Name, byte[]>> harm) {
         return cluster.member(new NodeId(0)).client().gateway().withLoad(1_000, upload -> {
             upload.add(RowChange.delete(TABLE, new byte[] {1}));
             return upload.sendSlice().thenCompose(_ -> {
                 cluster.nodes().stream()
                         .limit(copies)
-                        .forEach(node -> cluster.disk(node).loadFiles().clear());
+                        .forEach(node -> harm.accept(cluster.disk(node).loadFiles()));
                 return upload.finish();
             });
         });

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.traffic;
 
+import java.time.Duration;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.Step;
@@ -24,6 +25,9 @@ import org.slf4j.LoggerFactory;
  */
 final class LoadCopies {
     private static final Logger LOG = LoggerFactory.getLogger(LoadCopies.class);
+
+    private static final Duration CHECK_AFTER = Duration.ofSeconds(2);
+ private static final long CHECKED_BYTES_EACH_MILLISECOND = 20_000;
 
     /** @param files by their numbers */
     private record Count(List<LoadFile> files, Set<NodeId> holders, Map<NodeId, Long> incarnations) {}
@@ -80,21 +84,34 @@ final class LoadCopies {
         }
         counts.remove(load);
         Map<NodeId, Long> asked = incarnations();
-        var uploader = new LoadUploader(
-                term.loop(), term.keyReader().files(), request -> term.loop().submit(() -> loads.route(request)));
         term.await(
-                uploader.confirm(load, manifest.files().toList()),
+                uploader().confirm(load, manifest.files().toList()),
                 files -> {
                     beingCounted.remove(load);
                     Set<NodeId> holders = files.stream()
                             .flatMap(file -> file.holders().stream())
                             .collect(Collectors.toSet());
-                    counts.put(load, new Count(files, holders, asked));
+                    var count = new Count(files, holders, asked);
+counts.put(load, count);
+long bytes = files.stream().mapToLong(LoadFile::bytes).sum();
+term.loop().schedule(CHECK_AFTER.plusMillis(bytes / CHECKED_BYTES_EACH_MILLISECOND), () -> checkIfWaiting(load, count));
                 },
                 failure -> {
                     LOG.warn("giving up load {}, which cannot get enough copies: {}", load, failure.getMessage());
                     term.afterwards(term.append(new Step.AbandonLoad(load)), () -> beingCounted.remove(load));
                 });
+    }
+
+    /** The gateway has had the copies read just before it asked to commit. */
+    private void checkIfWaiting(long load, Count count) {
+        if (!term.hasEnded() && count.equals(counts.get(load))) {
+            term.afterwards(uploader().check(count.files, term.shape(), roster.usable()), () -> counts.remove(load));
+        }
+    }
+
+    private LoadUploader uploader() {
+        return new LoadUploader(
+                term.loop(), term.keyReader().files(), request -> term.loop().submit(() -> loads.route(request)));
     }
 
     private Map<NodeId, Long> incarnations() {
