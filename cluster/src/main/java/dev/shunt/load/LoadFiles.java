@@ -51,6 +51,7 @@ public final class LoadFiles {
     private final Executor disk;
     private final Set<LoadFile.Name> damaged = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean sweeping = new AtomicBoolean();
+private volatile Runnable beforeDeleting = () -> {};
 
     /** Begins to serve the other nodes. */
     public LoadFiles(Transport transport, LoadDisk loadDisk, Executor disk) {
@@ -80,6 +81,11 @@ public final class LoadFiles {
         return readFrom(nearestFirst, file);
     }
 
+    /** The step runs before a {@link #sweep} deletes anything, and may block. */
+    public void beforeDeleting(Runnable step) {
+        beforeDeleting = step;
+    }
+
     /** Deletes this node's files that will never be read again. */
     public void sweep(KeptFiles kept) {
         List<LoadFile.Name> needless =
@@ -88,6 +94,7 @@ public final class LoadFiles {
             return;
         }
         var _ = onDisk(() -> {
+beforeDeleting.run();
                     for (LoadFile.Name name : needless) {
                         loadDisk.delete(name);
 damaged.remove(name);

@@ -195,6 +195,14 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
                         voter -> voter.map(open -> open.handOver(successor)).orElseGet(RaftVoter::notLeading), thread);
     }
 
+    /**
+     * To be called before deleting files that only an earlier checkpoint needs. If a sole voter's log is damaged, it falls back to
+     * its last snapshot, which must not need those. This returns even if no snapshot can be written, as only the deletion may make room.
+     */
+    public void awaitSnapshotOfLastCheckpoint() {
+        member.voter().map(RaftVoter::snapshotIfSoleVoter).ifPresent(CompletableFuture::join);
+    }
+
     /** For tests, which share a process among nodes. */
     void insteadOfHalting(Consumer<Throwable> action) {
         onFatal = action;

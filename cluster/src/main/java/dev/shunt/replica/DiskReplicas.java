@@ -59,6 +59,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private final Saves saves;
     private final Repairs repairs;
     private final Salvage salvage;
+    private volatile Runnable beforeDeleting = () -> {};
     private boolean closed;
 
     /**
@@ -77,7 +78,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             resources = new Resources(
                     new StateResources(sizes, smallMerges, largeMerges, this::freeDiskBytes),
                     new Scratch(this.folder.resolve("scratch")),
-                    executor);
+                    executor, () -> beforeDeleting.run());
             recover();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot open the replicas in " + folder, e);
@@ -104,6 +105,11 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             close();
             throw e;
         }
+    }
+
+    /** The step runs before a replica gives up the files of an earlier checkpoint, and may block. */
+    public void beforeDeleting(Runnable step) {
+        beforeDeleting = step;
     }
 
     /** Until it is closed. */

@@ -1,5 +1,8 @@
 package dev.shunt.log;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.nio.charset.StandardCharsets;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -263,38 +266,40 @@ class SuspectDiskTest {
         }
     }
 
-    @Test
-    void damageTakesASoleVoterBackNoFurtherThanItsLastCheckpoint() throws IOException {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void damageTakesASoleVoterBackNoFurtherThanItsLastCheckpoint(boolean wholeSegment) throws IOException {
         try (var rig = new LogRig(folder, 1, 1)) {
             rig.writeLittle();
             rig.ledger(0).checkpoint();
             eventually(
                     () -> assertThat(rig.diskOf(0).resolve("snapshots")).isDirectoryContaining("glob:**/snapshot-*"));
             rig.stop(0);
-            vouchForARottenLog(rig);
+            vouchForARottenLog(rig, wholeSegment);
 
             rig.assertHealthy(0);
         }
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "A checkpoint takes effect before its snapshot is written",
-            withExceptions = AssertionError.class)
-    void norIfItStoppedBeforeThatHadItsSnapshot() throws IOException {
+    /** The snapshots are kept as a kill would leave them, at the first moment at which the checkpoint before may be gone. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIfItIsKilledAsThatTakesEffect(boolean wholeSegment) throws IOException {
         try (var rig = new LogRig(folder, 1, 1)) {
             rig.writeLittle();
-            Path obstacle = Files.createFile(rig.diskOf(0).resolve("snapshots"));
             rig.ledger(0).checkpoint();
+            rig.log(0).awaitSnapshotOfLastCheckpoint();
+            Path snapshots = rig.diskOf(0).resolve("snapshots");
+            Disks.copy(Files.createDirectories(snapshots), oldCopy);
             rig.stop(0);
-            Files.delete(obstacle);
-            vouchForARottenLog(rig);
+            Disks.copy(oldCopy, snapshots);
+            vouchForARottenLog(rig, wholeSegment);
 
             assertThat(rig.ledger(rig.leader()).numbers()).hasSize(10);
         }
     }
 
-    private static void vouchForARottenLog(LogRig rig) throws IOException {
+    private static void vouchForARottenLog(LogRig rig, boolean wholeSegment) throws IOException {
         try (Stream<Path> files = Files.walk(rig.diskOf(0))) {
             Path segment = files.filter(file -> file.toString().contains("log_inprogress"))
                     .findAny()
@@ -302,7 +307,7 @@ class SuspectDiskTest {
             byte[] bytes = Files.readAllBytes(segment);
             // This is past the entry that names the voter, and within the first writes.
             bytes[150] ^= 1;
-            Files.write(segment, bytes);
+            Files.write(segment, wholeSegment ? "all of it is rotten".getBytes(StandardCharsets.US_ASCII) : bytes);
         }
         rig.start(0);
         rig.vouchFor(1);

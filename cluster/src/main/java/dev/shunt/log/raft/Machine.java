@@ -205,12 +205,15 @@ final class Machine extends BaseStateMachine {
 
     /**
      * For a sole voter, whose log nobody can mend. Damage then cannot take the state back to before its last checkpoint, whose
-     * predecessor's files are gone.
+     * predecessor's files are gone. Completes once that snapshot has been tried.
      */
-    synchronized void snapshotAfterACheckpoint() {
-        if (applier.checkpointNumber() != checkpointInSnapshot && System.nanoTime() - restedAtNanos >= 0) {
-            var _ = snapshotAgain();
+    synchronized CompletableFuture<Void> snapshotAfterACheckpoint() {
+        if (applier.checkpointNumber() == checkpointInSnapshot || lastApplied.isEmpty() || snapshotAgain()) {
+            return writing;
         }
+        return writer.isShutdown()
+                ? CompletableFuture.failedFuture(new IOException("The log is closed"))
+                : writing.thenCompose(_ -> snapshotAfterACheckpoint());
     }
 
     /** Waiting for as much log as the last snapshot was long keeps snapshots from costing more than the log does. */

@@ -142,6 +142,13 @@ public final class RaftVoter implements AutoCloseable {
         return Optional.empty();
     }
 
+    /** Completes once a sole voter has tried to write a snapshot that holds the last checkpoint, and for any other at once. */
+    public CompletableFuture<Void> snapshotIfSoleVoter() {
+        return voterSet().all().size() == 1 && termLed().isPresent()
+                ? machine.snapshotAfterACheckpoint()
+                : CompletableFuture.completedFuture(null);
+    }
+
     public VoterSet voterSet() {
         return RatisNames.voterSet(division.getRaftConf());
     }
@@ -345,9 +352,7 @@ public final class RaftVoter implements AutoCloseable {
     public void checkLeadership() throws IOException {
         machine.flushedUpTo(division.getRaftLog().getFlushIndex());
         machine.committedUpTo(division.getRaftLog().getLastCommittedIndex());
-        if (voterSet().all().size() == 1 && termLed().isPresent()) {
-            machine.snapshotAfterACheckpoint();
-        }
+        var _ = snapshotIfSoleVoter();
         machine.shortenReplay();
         if (division.getInfo().getLeaderId() != null) {
             voteRequests.leaderIsKnown();

@@ -143,6 +143,7 @@ public final class Replica {
         learn(recorded);
         return run(() -> {
             if (arrivals != null) {
+resources.beforeInstall().run();
                 arrivals.files().install(recorded);
                 arrivals.stageComplete(newestRecorded);
             }
@@ -161,6 +162,7 @@ public final class Replica {
         learn(recorded);
         return call(() -> {
             closeState();
+resources.beforeInstall().run();
             if (!holds(recorded) || !open().files().install(recorded)) {
                 throw new StorageException(folder + " does not hold " + recorded);
             }

@@ -13,12 +13,13 @@ import java.util.concurrent.Executor;
  *
  * @param executor its tasks may block
  * @param disk its tasks wait only for the disk, and never for each other
+ * @param beforeInstall may block
  */
-public record Resources(StateResources states, Scratch scratch, Executor executor, Executor disk) {
+public record Resources(StateResources states, Scratch scratch, Executor executor, Executor disk, Runnable beforeInstall) {
     private static final int MOST_DISK_THREADS = 16;
 
-    public Resources(StateResources states, Scratch scratch, Executor executor) {
-        this(states, scratch, executor, new LimitedExecutor(executor, MOST_DISK_THREADS));
+    public Resources(StateResources states, Scratch scratch, Executor executor, Runnable beforeInstall) {
+        this(states, scratch, executor, new LimitedExecutor(executor, MOST_DISK_THREADS), beforeInstall);
     }
 
     public <T> CompletableFuture<T> submit(Callable<T> task) {
