@@ -1,8 +1,5 @@
 package dev.shunt.load;
 
-import java.util.concurrent.ConcurrentHashMap;
-import java.util.Set;
-import dev.shunt.value.Since;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeptFiles;
@@ -10,12 +7,15 @@ import dev.shunt.protocol.LoadFile;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
+import dev.shunt.value.Since;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.slf4j.Logger;
@@ -51,7 +51,7 @@ public final class LoadFiles {
     private final Executor disk;
     private final Set<LoadFile.Name> damaged = ConcurrentHashMap.newKeySet();
     private final AtomicBoolean sweeping = new AtomicBoolean();
-private volatile Runnable beforeDeleting = () -> {};
+    private volatile Runnable beforeDeleting = () -> {};
 
     /** Begins to serve the other nodes. */
     public LoadFiles(Transport transport, LoadDisk loadDisk, Executor disk) {
@@ -59,7 +59,8 @@ private volatile Runnable beforeDeleting = () -> {};
         this.loadDisk = loadDisk;
         this.disk = disk;
         transport.serve(STORE, (_, delivery) -> keep(delivery));
-        transport.serve(CHECK, (_, expected) -> CompletableFuture.runAsync(() -> expected.files.forEach(this::check), disk));
+        transport.serve(
+                CHECK, (_, expected) -> CompletableFuture.runAsync(() -> expected.files.forEach(this::check), disk));
         transport.serve(FETCH, (_, name) -> onDisk(() -> loadDisk.read(name)));
         transport.serve(
                 LIST,
@@ -94,10 +95,10 @@ private volatile Runnable beforeDeleting = () -> {};
             return;
         }
         var _ = onDisk(() -> {
-beforeDeleting.run();
+                    beforeDeleting.run();
                     for (LoadFile.Name name : needless) {
                         loadDisk.delete(name);
-damaged.remove(name);
+                        damaged.remove(name);
                     }
                     return null;
                 })
@@ -134,7 +135,7 @@ damaged.remove(name);
                 throw new IOException(delivery.file.name() + " was damaged on its way");
             }
             loadDisk.write(delivery.file.name(), delivery.changes.bytes());
-damaged.remove(delivery.file.name());
+            damaged.remove(delivery.file.name());
             return null;
         });
     }

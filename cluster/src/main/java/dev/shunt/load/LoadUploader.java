@@ -1,18 +1,18 @@
 package dev.shunt.load;
 
-import dev.shunt.topology.ClusterShape;
-import java.util.Collection;
 import dev.shunt.load.LoadFiles.Delivery;
 import dev.shunt.loop.EventLoop;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
 import dev.shunt.protocol.ToCoordinator.Routes;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -58,11 +58,13 @@ public final class LoadUploader {
     public CompletableFuture<?> check(List<LoadFile> files, ClusterShape shape, Collection<NodeId> usable) {
         var checks = new ArrayList<CompletableFuture<Void>>();
         for (NodeId node : usable) {
-            List<LoadFile> held = files.stream().filter(file -> file.holders().contains(node)).toList();
+            List<LoadFile> held =
+                    files.stream().filter(file -> file.holders().contains(node)).toList();
             if (!held.isEmpty() && shape.featureLevel() >= LoadFiles.CHECK_LEVEL) {
                 CompletableFuture<Void> check = loadFiles.check(node, held).exceptionally(_ -> null);
                 long bytes = held.stream().mapToLong(LoadFile::bytes).sum();
-                loop.schedule(CHECK_PATIENCE.plusMillis(bytes / CHECKED_BYTES_EACH_MILLISECOND), () -> check.complete(null));
+                loop.schedule(
+                        CHECK_PATIENCE.plusMillis(bytes / CHECKED_BYTES_EACH_MILLISECOND), () -> check.complete(null));
                 checks.add(check);
             }
         }

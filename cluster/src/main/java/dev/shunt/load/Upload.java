@@ -1,6 +1,5 @@
 package dev.shunt.load;
 
-import java.util.concurrent.atomic.AtomicBoolean;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.load.LoadFiles.Delivery;
 import dev.shunt.loop.Futures;
@@ -103,11 +102,15 @@ public final class Upload {
         var _ = sendSlice();
         FindRoutes request = request();
         return Futures.all(sent)
-                .thenCompose(slices -> check(slices, request).thenCompose(_ -> uploader.routes(request)).thenCompose(newer -> confirm(slices, newer, request)));
+                .thenCompose(slices -> check(slices, request)
+                        .thenCompose(_ -> uploader.routes(request))
+                        .thenCompose(newer -> confirm(slices, newer, request)));
     }
 
     private CompletableFuture<?> check(List<List<LoadFile>> slices, FindRoutes request) {
-        return uploader.routes(request).thenCompose(now -> uploader.check(slices.stream().flatMap(List::stream).toList(), now.shape(), now.usable()));
+        return uploader.routes(request)
+                .thenCompose(now ->
+                        uploader.check(slices.stream().flatMap(List::stream).toList(), now.shape(), now.usable()));
     }
 
     private CompletableFuture<LoadManifest> confirm(List<List<LoadFile>> slices, Routes newer, FindRoutes request) {

@@ -45,7 +45,7 @@ final class Member {
     private static final int TICKS_OF_LISTENING = 20;
     private static final int TICKS_OF_NEGLECT = 30;
     private static final int TICKS_BETWEEN_COMPLAINTS = 300;
- private static final int TICKS_UNTIL_A_DELAY_IS_LOGGED = 50;
+    private static final int TICKS_UNTIL_A_DELAY_IS_LOGGED = 50;
 
     private final NodeId self;
     private final Host host;
@@ -65,7 +65,7 @@ final class Member {
     private Optional<Floor> floor = Optional.empty();
     private Optional<byte[]> initialState = Optional.empty();
     private long ticks;
- private long ticksOfDelay;
+    private long ticksOfDelay;
     private long tickOfLeaderCall = -TICKS_OF_NEGLECT;
 
     Member(

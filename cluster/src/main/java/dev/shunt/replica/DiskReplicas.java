@@ -78,7 +78,8 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             resources = new Resources(
                     new StateResources(sizes, smallMerges, largeMerges, this::freeDiskBytes),
                     new Scratch(this.folder.resolve("scratch")),
-                    executor, () -> beforeDeleting.run());
+                    executor,
+                    () -> beforeDeleting.run());
             recover();
         } catch (IOException e) {
             throw new UncheckedIOException("Cannot open the replicas in " + folder, e);

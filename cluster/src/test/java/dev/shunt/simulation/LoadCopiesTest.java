@@ -1,7 +1,5 @@
 package dev.shunt.simulation;
 
-import java.util.function.Consumer;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.database.Database.Outcome;
@@ -18,8 +16,10 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.value.SqlException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.Test;
 
 /** Disks fail while a load is open, which storms do to one disk at most. */
@@ -47,7 +47,11 @@ class LoadCopiesTest {
 
     @Test
     void copiesThatAreDamagedBeforeTheCommitAreMadeAgain() {
-        LoadFile file = rehearsal.await(loadAnd(2, LoadCopiesTest::damage)).files().findFirst().orElseThrow();
+        LoadFile file = rehearsal
+                .await(loadAnd(2, LoadCopiesTest::damage))
+                .files()
+                .findFirst()
+                .orElseThrow();
 
         assertThat(file.holders())
                 .hasSize(3)

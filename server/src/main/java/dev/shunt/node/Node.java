@@ -157,8 +157,8 @@ public final class Node {
                 imported.map(Importer.Start::firstVoters).orElse(shape.firstVoters()),
                 coordinator.ledger(),
                 memory.logBytes());
-replicas.beforeDeleting(log::awaitSnapshotOfLastCheckpoint);
-loadFiles.beforeDeleting(log::awaitSnapshotOfLastCheckpoint);
+        replicas.beforeDeleting(log::awaitSnapshotOfLastCheckpoint);
+        loadFiles.beforeDeleting(log::awaitSnapshotOfLastCheckpoint);
         var sources = new Sources(
                 gateway,
                 coordinator.ledger()::sourceOffsets,

@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.traffic;
 
-import java.time.Duration;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.Step;
@@ -9,6 +8,7 @@ import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.topology.NodeId;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -27,7 +27,7 @@ final class LoadCopies {
     private static final Logger LOG = LoggerFactory.getLogger(LoadCopies.class);
 
     private static final Duration CHECK_AFTER = Duration.ofSeconds(2);
- private static final long CHECKED_BYTES_EACH_MILLISECOND = 20_000;
+    private static final long CHECKED_BYTES_EACH_MILLISECOND = 20_000;
 
     /** @param files by their numbers */
     private record Count(List<LoadFile> files, Set<NodeId> holders, Map<NodeId, Long> incarnations) {}
@@ -92,9 +92,12 @@ final class LoadCopies {
                             .flatMap(file -> file.holders().stream())
                             .collect(Collectors.toSet());
                     var count = new Count(files, holders, asked);
-counts.put(load, count);
-long bytes = files.stream().mapToLong(LoadFile::bytes).sum();
-term.loop().schedule(CHECK_AFTER.plusMillis(bytes / CHECKED_BYTES_EACH_MILLISECOND), () -> checkIfWaiting(load, count));
+                    counts.put(load, count);
+                    long bytes = files.stream().mapToLong(LoadFile::bytes).sum();
+                    term.loop()
+                            .schedule(
+                                    CHECK_AFTER.plusMillis(bytes / CHECKED_BYTES_EACH_MILLISECOND),
+                                    () -> checkIfWaiting(load, count));
                 },
                 failure -> {
                     LOG.warn("giving up load {}, which cannot get enough copies: {}", load, failure.getMessage());

@@ -1,6 +1,5 @@
 package dev.shunt.log.raft;
 
-import java.time.Duration;
 import dev.shunt.log.DigestMark;
 import dev.shunt.log.LogApplier;
 import dev.shunt.log.disk.CommitMark;
@@ -9,6 +8,7 @@ import dev.shunt.log.disk.SnapshotFile;
 import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
 import java.nio.file.Files;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -71,7 +71,7 @@ final class Machine extends BaseStateMachine {
     private long expansionSinceSnapshot;
 
     private long replayNanos;
- private long replayEntries;
+    private long replayEntries;
     private long snapshotTriedAt;
     private long checkpointInSnapshot;
     private volatile long restedAtNanos = System.nanoTime();
@@ -160,7 +160,7 @@ final class Machine extends BaseStateMachine {
                     entry.getStateMachineLogEntry().getLogData().toByteArray());
             updateLastAppliedTermIndex(entry.getTerm(), entry.getIndex());
             replayNanos += System.nanoTime() - start;
- replayEntries++;
+            replayEntries++;
             snapshotIfDue(entry);
             result.complete(Message.valueOf(UnsafeByteOperations.unsafeWrap(reply)));
         });
@@ -232,7 +232,8 @@ final class Machine extends BaseStateMachine {
     synchronized void shortenReplay() {
         if ((replayEntries >= REPLAY_ENTRIES || replayNanos >= REPLAY_TIME.toNanos())
                 && System.nanoTime() - restedAtNanos >= 0
-                && writing.isDone() && !writer.isShutdown()) {
+                && writing.isDone()
+                && !writer.isShutdown()) {
             beginSnapshot(_ -> {});
         }
     }
@@ -250,7 +251,8 @@ final class Machine extends BaseStateMachine {
         snapshotTriedAt = last.position.index();
         checkpointInSnapshot = applier.checkpointNumber();
         LogApplier.Snapshot state = applier.snapshot();
-        writing = CompletableFuture.runAsync(() -> orDie(() -> write(last.position, last.voters, state, onWritten)), writer);
+        writing = CompletableFuture.runAsync(
+                () -> orDie(() -> write(last.position, last.voters, state, onWritten)), writer);
     }
 
     private void write(LogPosition last, LogEntryProto votersThen, LogApplier.Snapshot state, LongConsumer onWritten) {

@@ -134,10 +134,14 @@ public final class RaftVoter implements AutoCloseable {
     public Optional<String> delay() {
         DivisionInfo info = division.getInfo();
         if (info.getLeaderId() == null) {
-            return Optional.of("the voters %s have elected no leader, by term %d".formatted(voterSet().all(), term()));
+            return Optional.of("the voters %s have elected no leader, by term %d"
+                    .formatted(voterSet().all(), term()));
         } else if (info.isLeader() && !info.isLeaderReady()) {
             return Optional.of("this node is elected, and of its log's %d entries %d are committed and %d applied"
-                    .formatted(division.getRaftLog().getNextIndex(), division.getRaftLog().getLastCommittedIndex() + 1, info.getLastAppliedIndex() + 1));
+                    .formatted(
+                            division.getRaftLog().getNextIndex(),
+                            division.getRaftLog().getLastCommittedIndex() + 1,
+                            info.getLastAppliedIndex() + 1));
         }
         return Optional.empty();
     }

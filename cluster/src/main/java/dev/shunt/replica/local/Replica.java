@@ -143,7 +143,7 @@ public final class Replica {
         learn(recorded);
         return run(() -> {
             if (arrivals != null) {
-resources.beforeInstall().run();
+                resources.beforeInstall().run();
                 arrivals.files().install(recorded);
                 arrivals.stageComplete(newestRecorded);
             }
@@ -162,7 +162,7 @@ resources.beforeInstall().run();
         learn(recorded);
         return call(() -> {
             closeState();
-resources.beforeInstall().run();
+            resources.beforeInstall().run();
             if (!holds(recorded) || !open().files().install(recorded)) {
                 throw new StorageException(folder + " does not hold " + recorded);
             }

@@ -15,7 +15,8 @@ import java.util.concurrent.Executor;
  * @param disk its tasks wait only for the disk, and never for each other
  * @param beforeInstall may block
  */
-public record Resources(StateResources states, Scratch scratch, Executor executor, Executor disk, Runnable beforeInstall) {
+public record Resources(
+        StateResources states, Scratch scratch, Executor executor, Executor disk, Runnable beforeInstall) {
     private static final int MOST_DISK_THREADS = 16;
 
     public Resources(StateResources states, Scratch scratch, Executor executor, Runnable beforeInstall) {
