@@ -92,7 +92,7 @@ final class Feed implements Runnable {
     public void run() {
         try {
             while (!ended) {
-                announce(look());
+                follow();
                 forgetWhile(oldest -> System.nanoTime() - oldest.sinceNanos > KEPT_FOR.toNanos());
                 subscribers.forEach(Subscription::releaseIfIdle);
                 LockSupport.parkNanos(PAUSE.toNanos());
@@ -100,6 +100,10 @@ final class Feed implements Runnable {
         } finally {
             forgetWhile(_ -> true);
         }
+    }
+
+    void follow() {
+        announce(look());
     }
 
     private Optional<News> look() {

@@ -28,6 +28,7 @@ class ReadSharesTest {
     private final Database database = (Database) Proxy.newProxyInstance(
             getClass().getClassLoader(), new Class<?>[] {Database.class}, (_, _, _) -> new Counting());
     private final Feeds feeds = new Feeds(database);
+    private volatile Changelog.Bounds bounds = new Changelog.Bounds(1, OLDEST, NEWEST);
 
     @Test
     void aSnapshotBeyondTheShareWaitsWhileChangesFlow() {
@@ -64,6 +65,22 @@ class ReadSharesTest {
         }
     }
 
+    @Test
+    void sharedRowsLeadNobodyIntoAnotherChangelog() {
+        try (var one = changes();
+                var other = changes()) {
+            bounds = new Changelog.Bounds(1, OLDEST, OLDEST);
+            var feed = new Feed(database, "v");
+            List.of(one, other).forEach(feed::add);
+            feed.follow();
+
+            bounds = new Changelog.Bounds(2, OLDEST, NEWEST);
+            feed.follow();
+
+            assertThat(feed.after(new Bookmark(1, OLDEST, 0).toString())).isEmpty();
+        }
+    }
+
     private Subscription snapshot() {
         return new Subscription(database, feeds, "v", Optional.empty());
     }
@@ -89,7 +106,7 @@ class ReadSharesTest {
 
         @Override
         public Optional<Bounds> bounds() {
-            return Optional.of(new Bounds(1, OLDEST, NEWEST));
+            return Optional.of(bounds);
         }
 
         @Override
