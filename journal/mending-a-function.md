@@ -10,5 +10,8 @@
 
 **Cost.** Those views cannot be read from the first new node until the last, and their rebuild. Views that take a zone from a column go with them, as any difference in the map disputes those.
 
+**What the first fix missed,** by an independent test of it (model-run). It refused some patterns and literals that had been taken, and one live view with such a text kept all from being built again (P2-1).
+They now get their right meaning, but for a date with a zone after a hyphen. Constants that had been folded stayed wrong (P2-2), so the live text is also planned again.
+
 **What is left.** An old coordinator sets aside only casts to `TIMESTAMPTZ`. Under it, old and new nodes can disagree on a row that the old release got wrong or failed on.
 The first new coordinator builds those views again. After going back to `b213ac10`, run `shunt verify`.

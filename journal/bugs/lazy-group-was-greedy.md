@@ -4,7 +4,7 @@
 
 | | Showed | Cause | Fix | Test |
 |---|---|---|---|---|
-| V2-2 | `<!--(.\|\n)*?-->` took all from the first comment to the last | The first quantifier in the text decided, and not the outermost | `Greediness` follows the groups. A lazy pattern with a greedy part is refused, as it was when the lazy part came first | `cases.txt` |
+| V2-2 | `<!--(.\|\n)*?-->` took all from the first comment to the last | The first quantifier in the text decided, and not the outermost | `Greediness` follows the groups. `Matches` bisects for the shortest match | `cases.txt` |
 | V2-3 | `INSERT` of `'pqr'::character` stored all three | The short binder lacked the default length | It leaves that to the parser | `LiteralWriteBinderTest` |
 | V2-4 | `[[:cntrl:]]` missed U+0085 | RE2's class is ASCII's | The range is added | `cases.txt` |
 

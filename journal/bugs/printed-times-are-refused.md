@@ -7,7 +7,7 @@ R2 came in a report of the owner's. V2-1 was **found by** an independent test of
 
 **Cause.** `DateTimeText` wants the year before the time, and only a space or a `T` between them. It let a zone follow the date directly, and `t14` is a zone in POSIX's form.
 
-**Fix.** Where the usual forms do not fit, `PrintedTimes` sorts the fields into date, time and zone, and they are read again. Those two ends are no zones any more.
+**Fix.** Where the usual forms do not fit, `PrintedTimes` sorts the fields into date, time and zone, and they are read again. Those two ends are read as times. `2024-03-05-05:00` could be either, and is refused.
 Of 78 forms that we tried, PostgreSQL reads 49, and we agree on 44. We refuse a day of the year, a Julian day, and two that PostgreSQL misreads, such as `GMT+0100`, which it takes for 100 hours.
 
 **Test.** `PrintedTimesTest`. **Cost.** Views that cast a text to a date or time are [built again](../mending-a-function.md) at the upgrade. Times that were stored wrongly stay so.

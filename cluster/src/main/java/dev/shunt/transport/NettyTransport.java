@@ -18,6 +18,7 @@ import io.netty.handler.timeout.IdleStateHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -59,6 +60,7 @@ public final class NettyTransport implements Transport, AutoCloseable {
     private final Map<NodeId, Link> links = new ConcurrentHashMap<>();
     private final Map<String, Function<Object, CompletableFuture<?>>> directHandlers = new ConcurrentHashMap<>();
     private final Map<NodeId, String> givenEndpoints;
+    private final Map<NodeId, Peer> added = new HashMap<>();
     private final AtomicLong calls = new AtomicLong();
     private boolean started;
 
@@ -139,8 +141,12 @@ public final class NettyTransport implements Transport, AutoCloseable {
         links.values().forEach(Link::start);
     }
 
-    /** Does nothing if the node is known already. */
+    /** Does nothing if the node is known already. After a vouch its number may have gone to another. */
     public synchronized void addPeer(Peer peer) {
+        Peer before = added.put(peer.id(), peer);
+        if (before != null && !endpointOf(before).equals(endpointOf(peer))) {
+            removePeer(peer.id());
+        }
         if (peer.id().equals(self) || links.containsKey(peer.id())) {
             return;
         }

@@ -30,6 +30,7 @@ import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.Observer;
+import dev.shunt.value.Zone;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -134,6 +135,17 @@ class SemanticsTest {
                 .filteredOn(ended -> ended.token().contains("outdated-"))
                 .extracting(ended -> ended.report().phase())
                 .containsExactlyInAnyOrder(Phase.ROLLED_BACK, Phase.DONE);
+    }
+
+    @Test
+    void soItIsIfOnlySomeCallsWereMended() {
+        var rehearsal = new Rehearsal(1);
+        GraphVersion right = addWrongly("SELECT amount > 1 FROM orders", "SELECT amount > 2 FROM orders", rehearsal);
+
+        failOverFrom(new Semantics(OWN.version(), Zone.hashesOfRules()), rehearsal);
+
+        assertThat(pin(rehearsal).catalog().relations().get("extra"))
+                .isEqualTo(right.catalog().relations().get("extra"));
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.shunt.value.Zone;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 
 /**
@@ -18,6 +19,12 @@ public record Semantics(int version, Map<String, Long> zones) {
 
     public static Semantics ofThisProcess() {
         return Own.SEMANTICS;
+    }
+
+    /** Whether the other may have planned a text differently, if only by folding a {@linkplain MendedCalls mended call} of constants. */
+    public boolean plansUnlike(Semantics other) {
+        return version != other.version
+                || !Objects.equals(zones.get(MendedCalls.KEY), other.zones.get(MendedCalls.KEY));
     }
 
     /** The stores whose own inputs may give other rows under the other semantics. */

@@ -115,8 +115,10 @@ final class Feed implements Runnable {
             Changelog.Bounds bounds = log.bounds().get();
             Bookmark newest = Bookmark.endOf(bounds);
             news.map(News::newest)
-                    .filter(last ->
-                            subscribers.size() > 1 && last.position().covers(bounds.oldest()) && !last.covers(newest))
+                    .filter(last -> subscribers.size() > 1
+                            && last.changelog() == bounds.id()
+                            && last.position().covers(bounds.oldest())
+                            && !last.covers(newest))
                     .ifPresent(last -> keep(log, last));
             return Optional.of(new News(log.fields(), newest));
         } catch (SqlException failure) {

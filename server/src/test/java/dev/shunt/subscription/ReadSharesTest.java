@@ -97,7 +97,7 @@ class ReadSharesTest {
                 .orElseThrow()[Subscription.VALUES];
     }
 
-    /** Its one position has the numbers from 1 on. */
+    /** Its one position has the numbers from 1 to 100. */
     private final class Counting implements Changelog {
         @Override
         public List<Field> fields() {
@@ -135,7 +135,7 @@ class ReadSharesTest {
                     if (refusalsLeft.getAndDecrement() > 0) {
                         throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory for a scan");
                     }
-                    return new Delta(NEWEST, 1, new Object[] {++value});
+                    return value == 100 ? null : new Delta(NEWEST, 1, new Object[] {++value});
                 }
 
                 @Override

@@ -2,6 +2,7 @@ package dev.shunt.value;
 
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /** Puts the fields of a time, as git, a browser or a web server prints it, in the order that {@link DateTimeText} reads. It judges none of them. */
@@ -13,6 +14,11 @@ final class PrintedTimes {
     private static final Pattern WITHIN_DATE = Pattern.compile("[-/.]|(?<=\\d)(?=[a-z])|(?<=[a-z])(?=\\d)");
     private static final Pattern NOISE = Pattern.compile("at|on|t|" + DateTimeText.WEEKDAYS);
     private static final Pattern OF_TIME = Pattern.compile("\\d+:\\d.*|[ap]m");
+
+    /** {@code 2024-03-05t14}, {@code 2024-03-05-14:30:00} or {@code 20240305-1430}. The end of {@code 2024-03-05-05:00} may as well be a zone. */
+    private static final Pattern JOINED_TIME =
+            Pattern.compile("(?:t(?=\\d\\d$)|-(?=\\d\\d:\\d\\d:)|(?<=^\\d{8})-)(\\d\\d):?(\\d\\d)?(:\\d\\d)?$");
+
     private static final int MOST_FIELDS = 25;
 
     private PrintedTimes() {}
@@ -22,7 +28,7 @@ final class PrintedTimes {
         var date = new ArrayList<String>();
         var time = new ArrayList<String>();
         var zoneAndEra = new ArrayList<String>();
-        for (String field : BETWEEN_FIELDS.split(lowerCase, MOST_FIELDS)) {
+        for (String field : BETWEEN_FIELDS.split(withTimeApart(lowerCase), MOST_FIELDS)) {
             if (field.isEmpty() || NOISE.matcher(field).matches()) {
                 continue;
             }
@@ -36,5 +42,12 @@ final class PrintedTimes {
             }
         }
         return (String.join("-", date) + " " + String.join(" ", time) + " " + String.join(" ", zoneAndEra)).strip();
+    }
+
+    private static String withTimeApart(String text) {
+        Matcher time = JOINED_TIME.matcher(text);
+        return time.find() && text.lastIndexOf(':', time.start()) < 0
+                ? time.replaceFirst(time.group(2) == null ? " $1:00" : " $1:$2$3")
+                : text;
     }
 }

@@ -14,6 +14,7 @@ import java.sql.SQLException;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** One instant as git, date, C's ctime, a browser, Java and a web server print it. PostgreSQL reads them all. */
@@ -48,6 +49,12 @@ class PrintedTimesTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource({"2024-03-05T14, 14:00:00", "2024-03-05-14:30:05, 14:30:05", "20240305-1430, 14:30:00"})
+    void aTimeOfDayIsNoZone(String text, String time) {
+        assertThat(ValueText.format(ValueText.parse(text, Type.TIMESTAMP))).isEqualTo("2024-03-05 " + time);
+    }
+
     /** PostgreSQL takes the last for an offset of 100 hours. */
     @ParameterizedTest
     @ValueSource(
@@ -55,10 +62,8 @@ class PrintedTimesTest {
                 "",
                 ".",
                 "Mar 5 09:15:00",
-                "2024-03-05T14",
+                "2024-03-05-05:00",
                 "2024-03-05 14",
-                "2024-03-05-14:30:00",
-                "20240305-1430",
                 "2024-03-05_1430",
                 "2024-03-05 9 AM",
                 "2024-03-05 09:15:00,123",

@@ -96,7 +96,7 @@ public final class SemanticsKeeper {
         } else if (isRidOf(disputedWith(before), ofOtherVersion, Dispute.WITH_THE_LEDGER)) {
             append(new Step.AdoptSemantics(
                     own,
-                    ofOtherVersion
+                    own.plansUnlike(before)
                             || logged.filter(Step.AdoptSemantics::inheritsPlans).isPresent()));
         }
     }

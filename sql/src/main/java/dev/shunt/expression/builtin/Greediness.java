@@ -21,25 +21,13 @@ enum Greediness {
         return ofGroup(new ArrayDeque<>(tokensOf(source)));
     }
 
-    /** An alternation of single characters, as in {@code (.|\n)}, does not count: it has no choice of length. */
-    static boolean hasGreedyPart(String source) {
-        var outline = new StringBuilder();
-        for (MatchResult token : tokensOf(source)) {
-            outline.append(
-                    switch (token.group()) {
-                        case "(", "(?:" -> '(';
-                        case ")" -> ')';
-                        case "|" -> '|';
-                        case "^", "$", "\\y" -> '^';
-                        default -> ofToken(token) == GREEDY ? '*' : 'x';
-                    });
-        }
-        String rest = outline.toString().replaceAll("\\(x(?:\\|x)++\\)", "x");
-        return rest.contains("*") || rest.contains("|");
-    }
-
-    static Greediness ofFirstQuantifier(String source) {
-        return tokensOf(source).stream().map(Greediness::ofToken).reduce(NONE, Greediness::orElse);
+    /** If not, and it is lazy, the first match that RE2 finds is the shortest. */
+    static boolean hasLazyPartAndAnother(String source) {
+        List<Greediness> parts = tokensOf(source).stream()
+                .map(Greediness::ofToken)
+                .filter(part -> part != NONE)
+                .toList();
+        return parts.size() > 1 && parts.contains(LAZY);
     }
 
     private static List<MatchResult> tokensOf(String source) {

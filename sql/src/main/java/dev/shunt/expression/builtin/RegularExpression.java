@@ -9,6 +9,7 @@ import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import java.util.ArrayList;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 
@@ -33,8 +34,8 @@ public final class RegularExpression {
     /** Null while {@link CompiledPatterns} has no room for them. */
     private volatile Programs programs;
 
-    /** {@code forExtent} is null where PostgreSQL would choose another match than RE2 can. */
-    private record Programs(Pattern pattern, Pattern forExtent) {}
+    /** As {@link Matches} takes them. */
+    private record Programs(Pattern pattern, Optional<Pattern> withNextCharacter) {}
 
     /** The flags may be {@code i} or {@code c}, to ignore case or not, and {@code g}, for every match. */
     public RegularExpression(String source, String flags) {
@@ -58,7 +59,7 @@ public final class RegularExpression {
 
     /** Whether the release before may have found other matches. */
     public static boolean wasMisread(String source) {
-        return source.contains(CONTROLS) || Greediness.of(source) != Greediness.ofFirstQuantifier(source);
+        return source.contains(CONTROLS) || Greediness.hasLazyPartAndAnother(source);
     }
 
     void forgetPrograms() {
@@ -78,19 +79,19 @@ public final class RegularExpression {
         String spelled =
                 Greediness.TOKEN.matcher(source).replaceAll(token -> Matcher.quoteReplacement(inRe2(token.group())));
         int options = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0);
-        Pattern pattern;
+        boolean longest = Greediness.of(source) != Greediness.LAZY || (source.endsWith("$") && !source.endsWith("\\$"));
+        boolean shortened = !longest && Greediness.hasLazyPartAndAnother(source);
+        Programs compiled;
         try {
-            pattern = Pattern.compile(spelled, options | Pattern.LONGEST_MATCH);
+            compiled = new Programs(
+                    Pattern.compile(spelled, options | (longest ? Pattern.LONGEST_MATCH : 0)),
+                    shortened ? Optional.of(Pattern.compile("(?:" + spelled + ")(.)", options)) : Optional.empty());
         } catch (PatternSyntaxException invalid) {
             throw new SqlException(
                     SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + invalid.getDescription());
         }
-        boolean longest = Greediness.of(source) != Greediness.LAZY || (source.endsWith("$") && !source.endsWith("\\$"));
-        var compiled = new Programs(
-                pattern,
-                longest ? pattern : Greediness.hasGreedyPart(source) ? null : Pattern.compile(spelled, options));
         programs = compiled;
-        CompiledPatterns.OF_THIS_HEAP.add(this, longest ? items : 2 * items);
+        CompiledPatterns.OF_THIS_HEAP.add(this, shortened ? 2 * items : items);
         return compiled;
     }
 
@@ -234,55 +235,12 @@ public final class RegularExpression {
     }
 
     private Matches matcher(String text) {
-        Pattern forExtent = programs().forExtent;
-        if (forExtent == null) {
-            throw unsupported();
-        }
-        return new Matches(forExtent.matcher(subject(text)), text);
+        Programs compiled = programs();
+        return new Matches(compiled.pattern, compiled.withNextCharacter, subject(text), text);
     }
 
     private SqlException unsupported() {
         return new SqlException(
                 SqlState.FEATURE_NOT_SUPPORTED, "the regular expression \"" + source + "\" is not supported");
-    }
-
-    /** RE2/J would go on after an empty match in the middle of a character that takes two chars. */
-    private static final class Matches {
-        private final com.google.re2j.Matcher matcher;
-        private final String text;
-        private int next;
-
-        Matches(com.google.re2j.Matcher matcher, String text) {
-            this.matcher = matcher;
-            this.text = text;
-        }
-
-        boolean find() {
-            // Each search may read the whole text.
-            Supervision.check();
-            if (next > text.length() || !matcher.find(next)) {
-                return false;
-            }
-            next = end() > start()
-                    ? end()
-                    : end() + (end() < text.length() ? Character.charCount(text.codePointAt(end())) : 1);
-            return true;
-        }
-
-        int start() {
-            return matcher.start();
-        }
-
-        int end() {
-            return matcher.end();
-        }
-
-        int groupCount() {
-            return matcher.groupCount();
-        }
-
-        String group(int number) {
-            return matcher.start(number) < 0 ? null : text.substring(matcher.start(number), matcher.end(number));
-        }
     }
 }
