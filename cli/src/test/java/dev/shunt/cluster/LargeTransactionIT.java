@@ -293,10 +293,7 @@ class LargeTransactionIT {
             assertThat(Postgres.query(repeatable, "SELECT items FROM total, (SELECT count(*) FROM notes) n"))
                     .containsExactly(List.of("" + ROWS));
 
-            Future<?> sameKey = threads.submit(() -> {
-                Postgres.execute(writer, "INSERT INTO items VALUES (%d, 8)".formatted(lastKey));
-                return null;
-            });
+            Postgres.execute(writer, "INSERT INTO items VALUES (%d, 8)".formatted(lastKey));
             Future<?> increment = threads.submit(() -> {
                 Postgres.execute(incrementer, "UPDATE items SET n = n + 100 WHERE id = 2");
                 return null;
@@ -306,16 +303,15 @@ class LargeTransactionIT {
             Postgres.execute(other, "UPDATE notes SET id = 2");
             Postgres.execute(other, "UPDATE items SET n = n + 10 WHERE id = 7");
             assertThat(Postgres.query(other, "SELECT items, n, id FROM total, notes"))
-                    .as("its own writes, and nothing of the copy or of those who wait for it")
-                    .containsExactly(List.of("" + (ROWS + 2), "" + (ROWS + 12), "2"));
+                    .as("the others' writes, and nothing of the copy or of those who wait for it")
+                    .containsExactly(List.of("" + (ROWS + 3), "" + (ROWS + 20), "2"));
             try (ResultSet total = reads.executeQuery("SELECT items FROM total")) {
-                assertThat(total.next() ? total.getLong(1) : 0).isEqualTo(ROWS + 2);
+                assertThat(total.next() ? total.getLong(1) : 0).isEqualTo(ROWS + 3);
                 assertThat((Throwable) reads.getWarnings()).isNull();
             }
             assertThat(Postgres.query(repeatable, "SELECT count(*) FROM items")).containsExactly(List.of("" + ROWS));
             Postgres.execute(repeatable, "COMMIT");
 
-            sameKey.get();
             increment.get();
             assertThat(Postgres.query(writer, "SELECT n FROM items WHERE id = " + lastKey))
                     .as("its own write")

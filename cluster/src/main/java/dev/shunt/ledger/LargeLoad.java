@@ -1,6 +1,7 @@
 package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.KeyBounds;
@@ -32,7 +33,7 @@ final class LargeLoad {
             List<Portion> queue,
             boolean reserving,
             LoadLocks locks,
-            @Since(5) Optional<ChangeBlock> overwrites) {}
+            @Since(5) Optional<List<RowChange>> overwrites) {}
 
     private final Deque<Portion> queue = new ArrayDeque<>();
     private final Overwrites overwrites;

@@ -7,6 +7,7 @@ import dev.shunt.protocol.WritePart;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.function.Predicate;
@@ -34,14 +35,13 @@ final class Overwrites {
     private final LongOpenHashSet deleted = new LongOpenHashSet();
     private long bytes;
 
-    Overwrites(Optional<ChangeBlock> saved) {
-        saved.ifPresent(block -> block.forEach(this::put));
+    Overwrites(Optional<List<RowChange>> saved) {
+        saved.ifPresent(all -> all.forEach(this::put));
     }
 
-    Optional<ChangeBlock> save() {
-        var block = new ChangeBlock.Builder();
-        changes.values().forEach(block::add);
-        return Optional.of(block.build()).filter(_ -> !isEmpty());
+    /** It shares their bytes, which may be a sixteenth of the heap. */
+    Optional<List<RowChange>> save() {
+        return Optional.of(List.copyOf(changes.values())).filter(_ -> !isEmpty());
     }
 
     boolean isEmpty() {
