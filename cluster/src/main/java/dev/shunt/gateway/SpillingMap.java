@@ -1,5 +1,8 @@
 package dev.shunt.gateway;
 
+import java.util.concurrent.atomic.AtomicLong;
+import dev.shunt.memory.MemoryPool;
+import dev.shunt.memory.NodeShare;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.replica.files.Scratch;
 import dev.shunt.trace.files.CheckedFiles;
@@ -25,7 +28,13 @@ final class SpillingMap implements ScratchMap {
     /** It spares most lookups of new keys their reads, up to some millions of keys. */
     private static final int FILTER_BYTES = 2 << 20;
 
-    private final Scratch scratch;
+    /** A tree is full at this size while all together are past their share. A source has one for each table that it replaces. */
+private static final int CROWDED_TREE_BYTES = 512 << 10;
+
+private static final long MOST_BYTES_OF_ALL = NodeShare.SCRATCH_MAPS.limitBytes();
+private static final AtomicLong BYTES_OF_ALL = new AtomicLong();
+
+private final Scratch scratch;
     private final LongConsumer memory;
     private final NavigableMap<byte[], byte[]> recent = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -49,12 +58,13 @@ final class SpillingMap implements ScratchMap {
     public synchronized void put(byte[] key, byte[] value) {
         checkOpen();
         recent.put(key, value);
-        recentBytes += key.length + value.length + ENTRY_OVERHEAD_BYTES;
-        if (filter == null) {
-            charge((recentBytes < TREE_BYTES ? recentBytes : TREE_BYTES + FILTER_BYTES) - chargedBytes);
-        }
+        long bytes = (long) key.length + value.length + ENTRY_OVERHEAD_BYTES;
+recentBytes += bytes;
+boolean isFull = recentBytes >= (BYTES_OF_ALL.addAndGet(bytes) > MOST_BYTES_OF_ALL ? CROWDED_TREE_BYTES : TREE_BYTES);
+        long needed = Math.min(recentBytes, TREE_BYTES) + (isFull || filter != null ? filterBytes() : 0);
+if (needed > chargedBytes) { charge(needed - chargedBytes); }
         try {
-            if (recentBytes >= TREE_BYTES) {
+            if (isFull) {
                 spill();
             }
         } catch (IOException e) {
@@ -62,16 +72,22 @@ final class SpillingMap implements ScratchMap {
         }
     }
 
-    private void spill() throws IOException {
-        filter = filter == null ? new long[FILTER_BYTES / Long.BYTES] : filter;
+    /** In proportion to the first tree that is spilled. */
+private int filterBytes() {
+return filter == null ? FILTER_BYTES / (TREE_BYTES / Integer.highestOneBit(Math.clamp(recentBytes, CROWDED_TREE_BYTES, TREE_BYTES))) : Long.BYTES * filter.length;
+}
+
+private void forgetRecent() { recent.clear(); BYTES_OF_ALL.addAndGet(-recentBytes); recentBytes = 0 ; }
+
+private void spill() throws IOException {
+        filter = filter == null ? new long[filterBytes() / Long.BYTES] : filter;
         for (byte[] key : recent.keySet()) {
             long hash = hash(key);
             filter[wordOf(hash)] |= bitsOf(hash);
         }
         Iterator<Map.Entry<byte[], byte[]>> entries = recent.entrySet().iterator();
         files.addFirst(new SortedFile(scratch, () -> entries.hasNext() ? entries.next() : null));
-        recent.clear();
-        recentBytes = 0;
+        forgetRecent();
         for (long count = ++spills; count % FILES_EACH_TIER == 0; count /= FILES_EACH_TIER) {
             var merged = new SortedFile(scratch, merge(files.subList(0, FILES_EACH_TIER)));
             closeNewest(FILES_EACH_TIER);
@@ -168,6 +184,7 @@ final class SpillingMap implements ScratchMap {
     @Override
     public synchronized void close() {
         closed = true;
+forgetRecent();
         charge(-chargedBytes);
         try {
             closeNewest(files.size());

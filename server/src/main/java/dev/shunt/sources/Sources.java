@@ -1,5 +1,6 @@
 package dev.shunt.sources;
 
+import dev.shunt.sources.sink.SourceBuffers;
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.ClusterTime;
 import dev.shunt.admin.ColumnFill;
@@ -88,7 +89,9 @@ public final class Sources implements SourceHost {
     @Override
     public void review() {
         runners.values().removeIf(Runner::hasEnded);
-        for (String name : register.names()) {
+var names = register.names();
+SourceBuffers.OF_PROCESS.divideAmong(names.size());
+for (String name : names) {
             runners.computeIfAbsent(name, _ -> Runner.start(name, database, register, widenedTables, isSwapping));
         }
     }

@@ -1,5 +1,6 @@
 package dev.shunt.sources.kafka;
 
+import dev.shunt.sources.sink.SourceBuffers;
 import dev.shunt.admin.SourceSpec;
 import java.util.Properties;
 import java.util.function.Function;
@@ -33,7 +34,7 @@ final class Consumers {
         var properties = new Properties();
         properties.put(ConsumerConfig.CLIENT_ID_CONFIG, "shunt-" + source);
 
-        properties.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, 8 << 20);
+        properties.put(ConsumerConfig.FETCH_MAX_BYTES_CONFIG, SourceBuffers.OF_PROCESS.sizeOf(8 << 20));
         // While a fetch waits for some partitions, none is sent for the others of that broker.
         properties.put(ConsumerConfig.FETCH_MAX_WAIT_MS_CONFIG, 100);
         properties.put(ConsumerConfig.RECEIVE_BUFFER_CONFIG, -1);

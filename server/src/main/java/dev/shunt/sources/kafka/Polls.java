@@ -1,5 +1,6 @@
 package dev.shunt.sources.kafka;
 
+import dev.shunt.sources.sink.SourceBuffers;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,10 +36,11 @@ public final class Polls {
     }
 
     /**
-     * Gives what is at hand, until that is {@code enoughBytes}. Records that begin beyond twice as much are left in Kafka, and are
+     * Gives what is at hand, until that is {@code wantedBytes}, or less beside many sources. Records that begin beyond twice as much are left in Kafka, and are
      * fetched again.
      */
-    static ConsumerRecords<byte[], byte[]> take(Consumer<byte[], byte[]> consumer, Duration timeout, long enoughBytes) {
+    static ConsumerRecords<byte[], byte[]> take(Consumer<byte[], byte[]> consumer, Duration timeout, long wantedBytes) {
+long enoughBytes = Math.min(wantedBytes, SourceBuffers.OF_PROCESS.sizeOf(MOST_BYTES));
         var taken = new HashMap<TopicPartition, List<ConsumerRecord<byte[], byte[]>>>();
         var next = new HashMap<TopicPartition, OffsetAndMetadata>();
         long bytes = 0;
@@ -63,7 +65,7 @@ public final class Polls {
 
     /** One poll. All its records but the last come to at most {@link #MOST_BYTES}. */
     public static ConsumerRecords<byte[], byte[]> takeFew(Consumer<byte[], byte[]> consumer, Duration timeout) {
-        return MeteredDeserializer.within(MOST_BYTES, () -> consumer.poll(timeout));
+        return MeteredDeserializer.within(SourceBuffers.OF_PROCESS.sizeOf(MOST_BYTES), () -> consumer.poll(timeout));
     }
 
     private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {
