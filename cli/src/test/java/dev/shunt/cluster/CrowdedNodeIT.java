@@ -1,17 +1,20 @@
 package dev.shunt.cluster;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.PreparedStatement;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -68,6 +71,27 @@ class CrowdedNodeIT {
     }
 
     @Test
+    void aWriteAloneMayTakeMoreToBindThanItsRowsMay() {
+        String rows = IntStream.range(0, 60_000)
+                .mapToObj("(%d, 'a'::text)"::formatted)
+                .collect(joining(","));
+
+        assertThat(outcome(List.of("INSERT INTO notes VALUES " + rows))).isEqualTo("ok");
+    }
+
+    @Test
+    void deletesOfLongArraysOfKeysTakeTurns() {
+        int[] keys = IntStream.range(-100_000, 0).toArray();
+        try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            List<CompletableFuture<String>> outcomes = Stream.generate(
+                            () -> CompletableFuture.supplyAsync(() -> outcomeOfDeleting(keys), threads))
+                    .limit(20)
+                    .toList();
+            assertThat(outcomes).map(CompletableFuture::join).contains("ok").isSubsetOf("ok", "53200");
+        }
+    }
+
+    @Test
     void hundredsOfTransactionsOfMiddlingStatementsWaitOrAreRefused() {
         String update = "UPDATE notes SET body = '€%s' WHERE false".formatted("x".repeat(250_000));
         try (ExecutorService threads = Executors.newVirtualThreadPerTaskExecutor()) {
@@ -78,6 +102,17 @@ class CrowdedNodeIT {
             assertThat(outcomes).map(CompletableFuture::join).contains("ok").isSubsetOf("ok", "53200");
         }
         assertThat(outcome(List.of(update))).isEqualTo("ok");
+    }
+
+    private static String outcomeOfDeleting(int[] keys) {
+        try (Connection connection = cluster.connect(0);
+                PreparedStatement delete = connection.prepareStatement("DELETE FROM notes WHERE id = ANY(?)")) {
+            delete.setObject(1, keys);
+            delete.execute();
+            return "ok";
+        } catch (SQLException failure) {
+            return failure.getSQLState();
+        }
     }
 
     private static String outcome(List<String> statements) {

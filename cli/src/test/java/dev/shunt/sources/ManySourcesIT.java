@@ -1,20 +1,17 @@
 package dev.shunt.sources;
 
-import dev.shunt.admin.SourceSpec;
-import dev.shunt.testing.LocalCluster;
-import java.nio.file.Path;
-import java.util.Map;
-import java.util.Optional;
-import org.apache.kafka.clients.producer.Producer;
-import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
-import java.nio.file.Files;
-import java.util.stream.IntStream;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.testing.LocalCluster;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.stream.IntStream;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class ManySourcesIT {
     private static final int SOURCES = 30;
@@ -27,7 +24,8 @@ class ManySourcesIT {
             broker.createTopic("t", 16);
             try (Producer<String, String> producer = broker.producer(Map.of())) {
                 for (int id = 0; id < RECORDS; id++) {
-                    var _ = producer.send(new ProducerRecord<>("t", "" + id, "{\"id\": %d, \"padding\": \"%s\"}".formatted(id, "x".repeat(5_000))));
+                    var _ = producer.send(new ProducerRecord<>(
+                            "t", "" + id, "{\"id\": %d, \"padding\": \"%s\"}".formatted(id, "x".repeat(5_000))));
                 }
             }
             Path graph = rig.cluster.graph(forEach("CREATE TABLE t%d (id INT PRIMARY KEY);"));
@@ -37,7 +35,8 @@ class ManySourcesIT {
                     kafka = { brokers = "%s", format = "json" }
                     """.formatted(broker.address())));
 
-            assertThat(rig.cluster.shunt("apply", graph.toString(), "--yes").exit()).isZero();
+            assertThat(rig.cluster.shunt("apply", graph.toString(), "--yes").exit())
+                    .isZero();
             for (int source = 0; source < SOURCES; source++) {
                 rig.awaitRows("SELECT count(*) FROM t" + source, "" + RECORDS);
             }

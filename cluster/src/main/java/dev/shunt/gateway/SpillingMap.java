@@ -1,9 +1,7 @@
 package dev.shunt.gateway;
 
-import java.util.concurrent.atomic.AtomicLong;
-import dev.shunt.memory.MemoryPool;
-import dev.shunt.memory.NodeShare;
 import dev.shunt.database.ScratchMap;
+import dev.shunt.memory.NodeShare;
 import dev.shunt.replica.files.Scratch;
 import dev.shunt.trace.files.CheckedFiles;
 import it.unimi.dsi.fastutil.HashCommon;
@@ -16,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.BiConsumer;
 import java.util.function.LongConsumer;
 
@@ -29,12 +28,12 @@ final class SpillingMap implements ScratchMap {
     private static final int FILTER_BYTES = 2 << 20;
 
     /** A tree is full at this size while all together are past their share. A source has one for each table that it replaces. */
-private static final int CROWDED_TREE_BYTES = 512 << 10;
+    private static final int CROWDED_TREE_BYTES = 512 << 10;
 
-private static final long MOST_BYTES_OF_ALL = NodeShare.SCRATCH_MAPS.limitBytes();
-private static final AtomicLong BYTES_OF_ALL = new AtomicLong();
+    private static final long MOST_BYTES_OF_ALL = NodeShare.SCRATCH_MAPS.limitBytes();
+    private static final AtomicLong BYTES_OF_ALL = new AtomicLong();
 
-private final Scratch scratch;
+    private final Scratch scratch;
     private final LongConsumer memory;
     private final NavigableMap<byte[], byte[]> recent = new TreeMap<>(Arrays::compareUnsigned);
 
@@ -59,10 +58,13 @@ private final Scratch scratch;
         checkOpen();
         recent.put(key, value);
         long bytes = (long) key.length + value.length + ENTRY_OVERHEAD_BYTES;
-recentBytes += bytes;
-boolean isFull = recentBytes >= (BYTES_OF_ALL.addAndGet(bytes) > MOST_BYTES_OF_ALL ? CROWDED_TREE_BYTES : TREE_BYTES);
+        recentBytes += bytes;
+        boolean isFull =
+                recentBytes >= (BYTES_OF_ALL.addAndGet(bytes) > MOST_BYTES_OF_ALL ? CROWDED_TREE_BYTES : TREE_BYTES);
         long needed = Math.min(recentBytes, TREE_BYTES) + (isFull || filter != null ? filterBytes() : 0);
-if (needed > chargedBytes) { charge(needed - chargedBytes); }
+        if (needed > chargedBytes) {
+            charge(needed - chargedBytes);
+        }
         try {
             if (isFull) {
                 spill();
@@ -73,13 +75,20 @@ if (needed > chargedBytes) { charge(needed - chargedBytes); }
     }
 
     /** In proportion to the first tree that is spilled. */
-private int filterBytes() {
-return filter == null ? FILTER_BYTES / (TREE_BYTES / Integer.highestOneBit(Math.clamp(recentBytes, CROWDED_TREE_BYTES, TREE_BYTES))) : Long.BYTES * filter.length;
-}
+    private int filterBytes() {
+        return filter == null
+                ? FILTER_BYTES
+                        / (TREE_BYTES / Integer.highestOneBit(Math.clamp(recentBytes, CROWDED_TREE_BYTES, TREE_BYTES)))
+                : Long.BYTES * filter.length;
+    }
 
-private void forgetRecent() { recent.clear(); BYTES_OF_ALL.addAndGet(-recentBytes); recentBytes = 0 ; }
+    private void forgetRecent() {
+        recent.clear();
+        BYTES_OF_ALL.addAndGet(-recentBytes);
+        recentBytes = 0;
+    }
 
-private void spill() throws IOException {
+    private void spill() throws IOException {
         filter = filter == null ? new long[filterBytes() / Long.BYTES] : filter;
         for (byte[] key : recent.keySet()) {
             long hash = hash(key);
@@ -184,7 +193,7 @@ private void spill() throws IOException {
     @Override
     public synchronized void close() {
         closed = true;
-forgetRecent();
+        forgetRecent();
         charge(-chargedBytes);
         try {
             closeNewest(files.size());

@@ -1,13 +1,13 @@
 package dev.shunt.gateway;
 
-import java.util.ArrayList;
-import dev.shunt.memory.NodeShare;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.memory.NodeShare;
 import dev.shunt.replica.files.Scratch;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
@@ -44,23 +44,28 @@ class SpillingMapTest {
     }
 
     @Test
-void manyMapsSpillEarlyOnceAllTogetherHaveTheirShare(@TempDir Path folder) throws IOException {
-var scratch = new Scratch(folder);
-var charged = new AtomicLong();
-var value = new byte[1 << 20];
-long share = NodeShare.SCRATCH_MAPS.limitBytes();
-var maps = new ArrayList<SpillingMap>();
-try {
-while (maps.size() < share / (7 << 20) + 10) {
-maps.add(new SpillingMap(scratch, charged::addAndGet));
-for (byte key = 0; key < 7; key++) { maps.getLast().put(new byte[] {key}, value); }
-}
-assertThat(charged.get()).isLessThan(share + (20 << 20));
-assertThat(maps).allMatch(map -> map.get(new byte[] {3}).length == value.length && map.get(new byte[] {9}) == null);
-} finally { maps.forEach(SpillingMap::close); }
-}
+    void manyMapsSpillEarlyOnceAllTogetherHaveTheirShare(@TempDir Path folder) throws IOException {
+        var scratch = new Scratch(folder);
+        var charged = new AtomicLong();
+        var value = new byte[1 << 20];
+        long share = NodeShare.SCRATCH_MAPS.limitBytes();
+        var maps = new ArrayList<SpillingMap>();
+        try {
+            while (maps.size() < share / (7 << 20) + 10) {
+                maps.add(new SpillingMap(scratch, charged::addAndGet));
+                for (byte key = 0; key < 7; key++) {
+                    maps.getLast().put(new byte[] {key}, value);
+                }
+            }
+            assertThat(charged.get()).isLessThan(share + (20 << 20));
+            assertThat(maps)
+                    .allMatch(map -> map.get(new byte[] {3}).length == value.length && map.get(new byte[] {9}) == null);
+        } finally {
+            maps.forEach(SpillingMap::close);
+        }
+    }
 
-/** Some are empty, some begin with others, and some are longer than a page. */
+    /** Some are empty, some begin with others, and some are longer than a page. */
     private static byte[] key(Random random) {
         var key = new byte[2];
         random.nextBytes(key);

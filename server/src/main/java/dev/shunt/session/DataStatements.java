@@ -28,6 +28,7 @@ import dev.shunt.session.write.ReadingWrites;
 import dev.shunt.sql.BoundStatement;
 import dev.shunt.system.SessionState;
 import dev.shunt.system.SystemSnapshot;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -102,11 +103,16 @@ final class DataStatements {
     }
 
     void checkArguments(Prepared statement, Arguments arguments) {
+        List<Object> values = List.of();
         try {
-            var _ = arguments.valuesFor(statement.parameterTypes());
+            values = arguments.valuesFor(statement.parameterTypes());
         } catch (SqlException _) {
             // They may fit a newer version than the one that it was last bound against.
             var _ = catalogFor(statement, arguments);
+        }
+        if (statement.isWrite()) {
+            // An array of short elements takes twenty times what its text was charged.
+            transaction.makeRoomToBind(LongValues.bytesIn(values.toArray()));
         }
     }
 
@@ -413,7 +419,7 @@ final class DataStatements {
     /** Ordinary writes find room beside their message, and so do not wait behind bulk loads. */
     void makeRoomToBind(long bytes) {
         if (bytes > MOST_BYTES_BESIDE_A_MESSAGE || !client.tryBorrow(bytes)) {
-            transaction.makeRoom(bytes);
+            transaction.makeRoomToBind(bytes);
         }
     }
 

@@ -16,6 +16,7 @@ import dev.shunt.sql.LocatedException;
 import dev.shunt.sql.StatementBinder;
 import dev.shunt.system.SystemCatalog;
 import dev.shunt.system.SystemQuery;
+import dev.shunt.value.ArrayValue;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
@@ -252,8 +253,12 @@ public final class Prepared {
     }
 
     private void makeRoomToParse() {
+        makeRoomFor(tokens);
+    }
+
+    private void makeRoomFor(long tokenCount) {
         if (isWrite()) {
-            makeRoom.accept(BYTES_PER_TOKEN_OF_A_WRITE * tokens);
+            makeRoom.accept(BYTES_PER_TOKEN_OF_A_WRITE * tokenCount);
         }
     }
 
@@ -309,7 +314,12 @@ public final class Prepared {
         if (!general.statement.needsValues()) {
             return general;
         }
-        makeRoomToParse();
+        // The binder turns = ANY($1) into a list, as if each element and its comma had been written.
+        makeRoomFor(tokens
+                + 2
+                        * general.parameters.stream()
+                                .mapToLong(value -> value instanceof ArrayValue array ? array.size() : 0)
+                                .sum());
         BoundStatement withValues = bindBy(
                 (sql, schema) ->
                         Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, general.parameters),

@@ -1,6 +1,5 @@
 package dev.shunt.sources;
 
-import dev.shunt.sources.sink.SourceBuffers;
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.ClusterTime;
 import dev.shunt.admin.ColumnFill;
@@ -25,6 +24,7 @@ import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.postgres.KeptSlots;
 import dev.shunt.sources.postgres.PostgresReader;
 import dev.shunt.sources.sink.Register;
+import dev.shunt.sources.sink.SourceBuffers;
 import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -89,9 +89,9 @@ public final class Sources implements SourceHost {
     @Override
     public void review() {
         runners.values().removeIf(Runner::hasEnded);
-var names = register.names();
-SourceBuffers.OF_PROCESS.divideAmong(names.size());
-for (String name : names) {
+        var names = register.names();
+        SourceBuffers.OF_PROCESS.divideAmong(names.size());
+        for (String name : names) {
             runners.computeIfAbsent(name, _ -> Runner.start(name, database, register, widenedTables, isSwapping));
         }
     }

@@ -26,9 +26,9 @@ public enum ClientShare {
     CACHED_WRITES(4, 0),
     /** Rows, parameters and lines of COPY. */
     UNCOMMITTED_WRITES(8, 4),
-    /** Those of the one transaction that goes on while others wait. The largest fits in the guarantee. */
-    OVERDRAWN_WRITES(8, 8),
-    /** That transaction's next message. The guarantee is for the longest statement that it could bind. */
+    /** Those of the one transaction that goes on while others wait. The rows of the largest fit in the guarantee. The rest is for binding a long statement. */
+    OVERDRAWN_WRITES(20, 8),
+    /** That transaction's next message.  */
     OVERDRAWN_MESSAGES(8, 3),
     /** Sorts, joins, groups, scans, long values, and what subscribers read. */
     QUERIES(12.8, 4);

@@ -20,10 +20,10 @@ public enum NodeShare {
     /** The buffers of all sinks' clients of Kafka. */
     SINKS(8),
     /** What all sources have fetched, and have gathered for their next commits. */
-SOURCES(4),
-/** The maps that go to files when they are large, as of a table that a source replaces, or a topic that a sink compares. */
-SCRATCH_MAPS(8),
-PLANNING(4),
+    SOURCES(4),
+    /** The maps that go to files when they are large, as of a table that a source replaces, or a topic that a sink compares. */
+    SCRATCH_MAPS(8),
+    PLANNING(4),
     /** The rows from which a migration is estimated. */
     SAMPLES(8),
     INDEX_PAGES(16),

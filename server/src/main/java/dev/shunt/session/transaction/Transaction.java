@@ -430,6 +430,11 @@ public final class Transaction {
         return database.scratchMap(memory::charge);
     }
 
+    /** As {@link #makeRoom}, for the bound form of a statement and the keys that it names. */
+    public void makeRoomToBind(long bytes) {
+        memory.borrowToBind(bytes);
+    }
+
     public boolean isOverdrawn() {
         return memory.isOverdrawn();
     }

@@ -12,7 +12,7 @@ import java.util.concurrent.TimeUnit;
  * Lends a node's pool to its uncommitted writes.
  *
  * <p>If writers simply waited for each other, several half-finished loads could hold their whole share and wait for ever. So when
- * that is spent, one transaction at a time may overdraw and finish. The pool sets aside as much for it as any may hold.
+ * that is spent, one transaction at a time may overdraw and finish. The pool sets aside as much for it as the rows of any may take.
  */
 public final class WriteMemory {
     /** A transaction of up to so much does not wait behind bulk loads. It is also the step in which a larger one grows. */
@@ -34,10 +34,11 @@ public final class WriteMemory {
     }
 
     private synchronized void awaitRoom(Account account, long bytes) {
-        long deadline = System.nanoTime() + patience.toNanos();
+        long deadline = deadlineOf(account);
         while (!account.tryResize(bytes)) {
             if (overdrawn == null) {
                 overdrawn = account;
+                deadline = deadlineOf(account);
             } else if (System.nanoTime() - deadline > 0) {
                 throw new SqlException(
                         SqlState.OUT_OF_MEMORY,
@@ -47,6 +48,12 @@ public final class WriteMemory {
                 awaitRelease();
             }
         }
+    }
+
+    /** What an overdrawn transaction lacks may be held by those that wait for it, so it gives up well before them. */
+    private long deadlineOf(Account account) {
+        return System.nanoTime()
+                + patience.dividedBy(account.isOverdrawn() ? 10 : 1).toNanos();
     }
 
     private synchronized void awaitRelease() {
@@ -81,15 +88,20 @@ public final class WriteMemory {
         void charge(long bytes) {
             usedBytes += bytes;
             if (bytes > 0) {
-                hold(usedBytes);
+                hold(usedBytes, shared.limitBytes());
             }
         }
 
         /** Sets room aside that later charges may use again. */
         void borrow(long bytes) {
             if (bytes > 0) {
-                hold(usedBytes + bytes);
+                hold(usedBytes + bytes, shared.limitBytes());
             }
+        }
+
+        /** The same, but it may pass the limit of a transaction while the pool has room. */
+        void borrowToBind(long bytes) {
+            hold(usedBytes + bytes, overdraft.limitBytes());
         }
 
         boolean isOverdrawn() {
@@ -106,11 +118,11 @@ public final class WriteMemory {
             usedBytes = 0;
         }
 
-        private void hold(long bytes) {
+        private void hold(long bytes, long most) {
             if (bytes <= heldBytes) {
                 return;
             }
-            long most = overdraft.limitBytes();
+
             if (bytes > most) {
                 throw new SqlException(
                         SqlState.LIMIT_EXCEEDED,

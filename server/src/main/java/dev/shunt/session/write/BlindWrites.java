@@ -26,6 +26,9 @@ public final class BlindWrites {
     /** Of SQLSTATEs: data exceptions, and violated constraints. */
     private static final Set<String> CLASSES_OF_BAD_VALUES = Set.of("22", "23");
 
+    /** Its constant, its change, and its places among the keys to lock and to count. */
+    private static final long BYTES_PER_DELETED_KEY = 280;
+
     private final Transaction transaction;
     private final Catalog catalog;
     private final List<Object> parameters;
@@ -127,6 +130,7 @@ public final class BlindWrites {
     }
 
     private Affected delete(BoundStatement.Delete delete, List<Object[]> keyRows) {
+        transaction.makeRoomToBind(BYTES_PER_DELETED_KEY * keyRows.size());
         RowEncoder encoder = open(delete.table());
         var affected = new Affected(transaction, "DELETE", Optional.empty(), parameters);
         var distinct = new HashSet<ByteBuffer>();

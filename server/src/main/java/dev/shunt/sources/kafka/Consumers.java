@@ -1,7 +1,7 @@
 package dev.shunt.sources.kafka;
 
-import dev.shunt.sources.sink.SourceBuffers;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.sink.SourceBuffers;
 import java.util.Properties;
 import java.util.function.Function;
 import org.apache.kafka.clients.admin.Admin;

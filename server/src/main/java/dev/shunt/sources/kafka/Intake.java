@@ -1,7 +1,7 @@
 package dev.shunt.sources.kafka;
 
-import dev.shunt.sources.sink.SourceBuffers;
 import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.SourceBuffers;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -132,7 +132,10 @@ final class Intake {
                 .map(Lane::partition)
                 .toList());
         // Each lane may come to hold all of one poll.
-        long share = Math.clamp(SourceBuffers.OF_PROCESS.sizeOf(BYTES_OF_ALL_LANES) / lanes.size(), LEAST_BYTES_OF_A_LANE, Polls.MOST_BYTES);
+        long share = Math.clamp(
+                SourceBuffers.OF_PROCESS.sizeOf(BYTES_OF_ALL_LANES) / lanes.size(),
+                LEAST_BYTES_OF_A_LANE,
+                Polls.MOST_BYTES);
         ConsumerRecords<byte[], byte[]> records = Polls.take(consumer, timeout, share);
         records.nextOffsets().forEach((partition, next) -> {
             Lane lane = lanes.get(partition);

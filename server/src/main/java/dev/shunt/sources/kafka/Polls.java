@@ -40,7 +40,7 @@ public final class Polls {
      * fetched again.
      */
     static ConsumerRecords<byte[], byte[]> take(Consumer<byte[], byte[]> consumer, Duration timeout, long wantedBytes) {
-long enoughBytes = Math.min(wantedBytes, SourceBuffers.OF_PROCESS.sizeOf(MOST_BYTES));
+        long enoughBytes = Math.min(wantedBytes, SourceBuffers.OF_PROCESS.sizeOf(MOST_BYTES));
         var taken = new HashMap<TopicPartition, List<ConsumerRecord<byte[], byte[]>>>();
         var next = new HashMap<TopicPartition, OffsetAndMetadata>();
         long bytes = 0;

@@ -113,7 +113,8 @@ final class PendingChanges implements AutoCloseable {
     }
 
     boolean isDue() {
-        return whole.bytes >= SourceBuffers.OF_PROCESS.sizeOf(DUE_AT_BYTES) || (whole.rows > 0 && System.nanoTime() - dueAt > 0);
+        return whole.bytes >= SourceBuffers.OF_PROCESS.sizeOf(DUE_AT_BYTES)
+                || (whole.rows > 0 && System.nanoTime() - dueAt > 0);
     }
 
     long wholeChanges() {
