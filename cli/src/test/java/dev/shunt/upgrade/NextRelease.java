@@ -26,18 +26,38 @@ final class NextRelease {
 
     /** Gives its launcher. */
     static Path buildIn(Path folder) throws IOException {
-        Path classes = Files.createDirectories(folder.resolve("classes"));
-        var arguments = new ArrayList<>(
-                List.of("-proc:none", "-d", classes.toString(), "-cp", System.getProperty("java.class.path")));
-        arguments.add(edit(folder, "engine", "topology/Format", " FEATURE_LEVEL = \\d+", " FEATURE_LEVEL = " + LEVEL));
-        arguments.add(edit(folder, "sql", "expression/Function", "(?m)^    SQRT\\b", SINCE + "SQRT"));
-        arguments.add(edit(
+        var sources = new ArrayList<String>();
+        sources.add(atLevel(folder, LEVEL));
+        sources.add(edit(folder, "sql", "expression/Function", "(?m)^    SQRT\\b", SINCE + "SQRT"));
+        sources.add(edit(
                 folder,
                 "cluster",
                 "ledger/Entry",
                 "Step step\\) \\{",
                 "Step step, " + SINCE + "java.util.Optional<String> note) {"
                         + " public Entry(long term, Step step) { this(term, step, java.util.Optional.empty()); }"));
+        return build(folder, sources);
+    }
+
+    /** This release, but it never raises the level above that of the one before. */
+    static Path buildHeldBackIn(Path folder) throws IOException {
+        return build(folder, List.of(atLevel(folder, Format.FIRST_FEATURE_LEVEL)));
+    }
+
+    private static String atLevel(Path folder, int level) throws IOException {
+        return edit(
+                Files.createDirectories(folder),
+                "engine",
+                "topology/Format",
+                " FEATURE_LEVEL = \\d+",
+                " FEATURE_LEVEL = " + level);
+    }
+
+    private static Path build(Path folder, List<String> sources) throws IOException {
+        Path classes = Files.createDirectories(folder.resolve("classes"));
+        var arguments = new ArrayList<>(
+                List.of("-proc:none", "-d", classes.toString(), "-cp", System.getProperty("java.class.path")));
+        arguments.addAll(sources);
         assertThat(ToolProvider.getSystemJavaCompiler().run(null, null, null, arguments.toArray(String[]::new)))
                 .isZero();
 

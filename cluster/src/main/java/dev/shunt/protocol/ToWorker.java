@@ -51,6 +51,10 @@ public interface ToWorker {
 
     Endpoint<Fence, Semantics> SEMANTICS = new Endpoint<>("semantics", Fence.class, Semantics.class);
 
+    /** The same, after the node has put the {@link dev.shunt.value.Mends} in force. */
+    @Since(5)
+    Endpoint<Fence, Semantics> ENACT_MENDS = new Endpoint<>("enact-mends", Fence.class, Semantics.class);
+
     /** The users that the node has on its disk. */
     Endpoint<Void, UsersOnDisk> SAVED_USERS = new Endpoint<>("saved-users", Void.class, UsersOnDisk.class);
 

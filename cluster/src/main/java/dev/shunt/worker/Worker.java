@@ -16,6 +16,7 @@ import dev.shunt.replica.ShardReplicas;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
+import dev.shunt.value.Mends;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
@@ -58,7 +59,6 @@ public final class Worker {
     private final ScanService scans;
     private volatile Optional<GenerationRun> run = Optional.empty();
     private CompletableFuture<Void> earlierRunsEnded = CompletableFuture.completedFuture(null);
-    private final Semantics semantics = Semantics.ofThisProcess();
     private long term;
     private long newestGeneration;
     private Optional<EpochId> latest = Optional.empty();
@@ -94,11 +94,20 @@ public final class Worker {
         transport.serve(
                 ToWorker.PROBE,
                 (from, probe) -> loop.submit(() -> CompletableFuture.completedFuture(probed(from, probe))));
+        // The first call loads all zones, which would hold the loop up.
+        var _ = Semantics.ofThisProcess();
+        transport.serve(
+                ToWorker.ENACT_MENDS,
+                (_, fence) -> loop.submit(() -> {
+                    check(fence);
+                    Mends.enact();
+                    return CompletableFuture.completedFuture(Semantics.ofThisProcess());
+                }));
         transport.serve(
                 ToWorker.SEMANTICS,
                 (_, fence) -> loop.submit(() -> {
                     check(fence);
-                    return CompletableFuture.completedFuture(semantics);
+                    return CompletableFuture.completedFuture(Semantics.ofThisProcess());
                 }));
         transport.serve(
                 ToWorker.WARM_UP, (_, exercise) -> CompletableFuture.runAsync(() -> coldStart.warmUp(exercise), loop));

@@ -10,7 +10,7 @@ import java.util.Set;
 
 /** The calls that give something else than in the release before, under one {@link Semantics#version}. Only their views are built again. */
 final class MendedCalls {
-    /** It stands among the {@linkplain Semantics#zones zones}, as a coordinator of that release would set all views aside for another version. */
+    /** Its place among the {@linkplain Semantics#zones zones}. */
     static final String KEY = "(mended calls)";
 
     static final long REVISION = 1;

@@ -38,6 +38,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.NettyTransport;
+import dev.shunt.value.Mends;
 import dev.shunt.work.WorkContext;
 import dev.shunt.worker.EngineWarmUp;
 import dev.shunt.worker.Worker;
@@ -105,6 +106,9 @@ public final class Node {
         ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
         var compute = new BurstPool(cores, Urgency.BULK.daemons("shard-"));
 
+        if (folder.shape().orElse(shape).featureLevel() < Mends.LEVEL) {
+            Mends.withhold();
+        }
         var newestShape = new AtomicReference<>(shape);
         Trail trail = FileTrail.open(folder.path());
         WorkContext work = WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD);

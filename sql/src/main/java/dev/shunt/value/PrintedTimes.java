@@ -41,6 +41,10 @@ final class PrintedTimes {
                 zoneAndEra.add(field);
             }
         }
+        // In "mar 5 at 143015" that is no year.
+        if (date.size() > 1 && date.getLast().length() > 4) {
+            return lowerCase;
+        }
         return (String.join("-", date) + " " + String.join(" ", time) + " " + String.join(" ", zoneAndEra)).strip();
     }
 

@@ -23,11 +23,16 @@ enum Greediness {
 
     /** If not, and it is lazy, the first match that RE2 finds is the shortest. */
     static boolean hasLazyPartAndAnother(String source) {
-        List<Greediness> parts = tokensOf(source).stream()
-                .map(Greediness::ofToken)
+        List<Greediness> parts = inOrderOfText(source);
+        return parts.size() > 1 && parts.contains(LAZY);
+    }
+
+    /** Those of all quantifiers and alternations, as they were taken before the {@link dev.shunt.value.Mends}: the first decided. */
+    static List<Greediness> inOrderOfText(String source) {
+        return tokensOf(source).stream()
+                .map(token -> token.group().endsWith("}?") ? LAZY : ofToken(token))
                 .filter(part -> part != NONE)
                 .toList();
-        return parts.size() > 1 && parts.contains(LAZY);
     }
 
     private static List<MatchResult> tokensOf(String source) {

@@ -3,11 +3,13 @@ package dev.shunt.expression.builtin;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.shunt.value.ArrayValue;
+import dev.shunt.value.Mends;
 import dev.shunt.value.PartCounter;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.regex.Matcher;
@@ -35,7 +37,8 @@ public final class RegularExpression {
     private volatile Programs programs;
 
     /** As {@link Matches} takes them. */
-    private record Programs(Pattern pattern, Optional<Pattern> withNextCharacter) {}
+    private record Programs(
+            Pattern pattern, Optional<Pattern> withNextCharacter, boolean mended, boolean knowsExtents) {}
 
     /** The flags may be {@code i} or {@code c}, to ignore case or not, and {@code g}, for every match. */
     public RegularExpression(String source, String flags) {
@@ -59,7 +62,7 @@ public final class RegularExpression {
 
     /** Whether the release before may have found other matches. */
     public static boolean wasMisread(String source) {
-        return source.contains(CONTROLS) || Greediness.hasLazyPartAndAnother(source);
+        return source.contains(CONTROLS) || source.contains("}?") || Greediness.hasLazyPartAndAnother(source);
     }
 
     void forgetPrograms() {
@@ -68,7 +71,7 @@ public final class RegularExpression {
 
     private Programs programs() {
         Programs known = programs;
-        if (known != null) {
+        if (known != null && known.mended == Mends.areInForce()) {
             return known;
         }
         Supervision.check();
@@ -76,16 +79,22 @@ public final class RegularExpression {
     }
 
     private Programs compile() {
-        String spelled =
-                Greediness.TOKEN.matcher(source).replaceAll(token -> Matcher.quoteReplacement(inRe2(token.group())));
+        boolean mended = Mends.areInForce();
+        List<Greediness> parts = Greediness.inOrderOfText(source);
+        boolean lazy = mended ? Greediness.of(source) == Greediness.LAZY : parts.indexOf(Greediness.LAZY) == 0;
+        String spelled = Greediness.TOKEN
+                .matcher(source)
+                .replaceAll(token -> Matcher.quoteReplacement(inRe2(token.group(), mended)));
         int options = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0);
-        boolean longest = Greediness.of(source) != Greediness.LAZY || (source.endsWith("$") && !source.endsWith("\\$"));
-        boolean shortened = !longest && Greediness.hasLazyPartAndAnother(source);
+        boolean longest = !lazy || (source.endsWith("$") && !source.endsWith("\\$"));
+        boolean shortened = mended && !longest && Greediness.hasLazyPartAndAnother(source);
         Programs compiled;
         try {
             compiled = new Programs(
                     Pattern.compile(spelled, options | (longest ? Pattern.LONGEST_MATCH : 0)),
-                    shortened ? Optional.of(Pattern.compile("(?:" + spelled + ")(.)", options)) : Optional.empty());
+                    shortened ? Optional.of(Pattern.compile("(?:" + spelled + ")(.)", options)) : Optional.empty(),
+                    mended,
+                    mended || longest || !parts.contains(Greediness.GREEDY));
         } catch (PatternSyntaxException invalid) {
             throw new SqlException(
                     SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + invalid.getDescription());
@@ -96,7 +105,7 @@ public final class RegularExpression {
     }
 
     /** RE2's own class of spaces lacks the vertical tab, and that of controls all beyond ASCII. */
-    private static String inRe2(String token) {
+    private static String inRe2(String token, boolean mended) {
         if (token.equals("\\y")) {
             return "\\b";
         }
@@ -105,7 +114,7 @@ public final class RegularExpression {
             case "\\S" -> "[:^space:]";
             default -> "$0";
         });
-        if (token.indexOf(CONTROLS) > 0) {
+        if (mended && token.indexOf(CONTROLS) > 0) {
             return spelled.replace(CONTROLS, "\\x80-\\x9f" + CONTROLS);
         }
         return token.startsWith("\\") && !spelled.equals(token) ? "[" + spelled + "]" : spelled;
@@ -236,6 +245,9 @@ public final class RegularExpression {
 
     private Matches matcher(String text) {
         Programs compiled = programs();
+        if (!compiled.knowsExtents) {
+            throw unsupported();
+        }
         return new Matches(compiled.pattern, compiled.withNextCharacter, subject(text), text);
     }
 
