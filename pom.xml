@@ -405,6 +405,9 @@
         rule. journal/edits-and-premises.md has the counts.
       -->
       <id>premises</id>
+      <properties>
+        <premises.skip>true</premises.skip>
+      </properties>
       <build>
         <plugins>
           <plugin>
@@ -419,6 +422,10 @@
               </dependency>
             </dependencies>
             <configuration>
+              <!-- The rules are in plan, and their tests in engine. -->
+              <crossModule>true</crossModule>
+              <skip>${premises.skip}</skip>
+              <jvmArgs><jvmArg>-Dshunt.root=${root}</jvmArg></jvmArgs>
               <targetClasses>
                 <param>dev.shunt.planner.form.*</param>
                 <param>dev.shunt.planner.normalize.*</param>

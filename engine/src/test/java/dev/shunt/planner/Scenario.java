@@ -27,7 +27,9 @@ import java.util.regex.Pattern;
  * An edit and its plan may be followed by more, each planned from the one before.
  */
 record Scenario(Path file, String title, List<SourceFile> live, List<Edit> edits) {
-    static final Path FOLDER = Path.of("engine/src/test/resources/planner");
+    /** A mutation run does not work in the root, and so names it. */
+    static final Path FOLDER = Path.of(System.getProperty("shunt.root", ""), "engine/src/test/resources/planner");
+
     static final Path TABLES = FOLDER.resolve("tables.sql");
 
     record Edit(List<SourceFile> graph, String plan) {}
