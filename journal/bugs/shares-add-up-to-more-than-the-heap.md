@@ -23,8 +23,9 @@ while the client was still sending lost the error. The data of `COPY` is read in
 
 An independent test of that fix (model-run) found two more. Twenty-four `DELETE`s by arrays of 100,000 keys ended a node of 1 GB (P2-3): a key took about 240 bytes, and was charged 18. Keys and the elements of
 parameters are now counted. And writes of 2 MB that used to run got `54000` (P2-5), as their syntax trees now counted against the eighth that a transaction may hold. Binding may now take 5/16 of the heap.
+It also had a message wait 30 s behind one that could not fit beside a stalled client (P2-8). Whoever fits now passes a line that has stood still for half a second.
 
-**Tests.** `LargeInputIT.soAreAllAtOnce`, unchanged; `CrowdedNodeIT`; `MemoryPoolTest`; `VectorCompilerTest`.
+**Tests.** `LargeInputIT.soAreAllAtOnce`, unchanged; `CrowdedNodeIT`; `MemoryPoolTest`; `WaitingLineTest`; `VectorCompilerTest`.
 
 **Cost.** A message other than `COPY` data may have a 16th of the heap, so 64 MiB need `--memory 2g`. A write that takes the general parser may have a token for each 320 bytes of heap.
 On a node that is busy otherwise, a query may get a 16th of the heap where it had a fifth. Replies are sent each 16 KiB, and not 32. A constant that outgrows its text is computed for each batch. Speed was not measured.

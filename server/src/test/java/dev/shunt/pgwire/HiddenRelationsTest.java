@@ -42,6 +42,7 @@ class HiddenRelationsTest {
             strings = {
                 "TABLE pay",
                 "SELECT nothing FROM pay",
+                "WITH unused AS (SELECT salary FROM pay) SELECT 1",
                 "SELECT salary AND true FROM pay",
                 "SELECT id FROM own, pay",
                 "INSERT INTO pay VALUES (1, 2, 3)",

@@ -8,20 +8,16 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.locks.ReentrantLock;
+import java.util.Optional;
 
 /** The room that a node's connections share for their messages. Large ones wait in a line of their own, and small ones in none. */
 public final class MessageMemory {
     private static final int LARGE_LENGTH = 256 << 10;
-    private static final Duration POLL = Duration.ofMillis(1);
 
     private final MemoryPool pool;
     private final Duration patience;
-    /** The holder of each is first in its line. */
-    private final ReentrantLock ordinaryLine = new ReentrantLock(true);
-
-    private final ReentrantLock largeLine = new ReentrantLock(true);
+    private final WaitingLine ordinaryLine = new WaitingLine();
+    private final WaitingLine largeLine = new WaitingLine();
 
     public MessageMemory(MemoryPool pool, Duration patience) {
         this.pool = pool;
@@ -53,6 +49,7 @@ public final class MessageMemory {
         private final MemoryAccount work = pool.open(ClientShare.MESSAGES);
         private final List<MemoryAccount> accounts = List.of(ordinary, large, overdraft, work);
         private Holder holder = new Holder() {};
+        private Optional<WaitingLine> hadItsTurnIn = Optional.empty();
 
         private Room() {}
 
@@ -78,41 +75,26 @@ public final class MessageMemory {
             boolean isOverdrawn = holder.isOverdrawn();
             boolean skipsTheLine = bytes <= MemoryAccount.SMALL_BYTES || isOverdrawn;
             if (!(skipsTheLine && account.tryResize(bytes)) && !(isOverdrawn && overdraft.tryResize(bytes))) {
-                holder.awaitInterruptibly(() -> {
-                    if (!await(length < LARGE_LENGTH ? ordinaryLine : largeLine, account, bytes)) {
-                        throw new SqlException(
-                                SqlState.OUT_OF_MEMORY,
-                                "this node has no room for so large a message now; try again later");
-                    }
-                });
+                holder.awaitInterruptibly(
+                        () -> await(length < LARGE_LENGTH ? ordinaryLine : largeLine, account, bytes));
             }
         }
 
         void release() {
             accounts.forEach(MemoryAccount::release);
+            hadItsTurnIn.ifPresent(WaitingLine::moved);
+            hadItsTurnIn = Optional.empty();
         }
-    }
 
-    private boolean await(ReentrantLock line, MemoryAccount account, long bytes) {
-        long deadline = System.nanoTime() + patience.toNanos();
-        try {
-            if (!line.tryLock(patience.toNanos(), TimeUnit.NANOSECONDS)) {
-                return false;
-            }
-            try {
-                while (!account.tryResize(bytes)) {
-                    if (System.nanoTime() - deadline >= 0) {
-                        return false;
-                    }
-                    Thread.sleep(POLL);
-                }
-                return true;
-            } finally {
-                line.unlock();
-            }
-        } catch (InterruptedException _) {
-            Thread.currentThread().interrupt();
-            return false;
+        private void await(WaitingLine line, MemoryAccount account, long bytes) {
+            hadItsTurnIn = switch (line.await(() -> account.tryResize(bytes), patience)) {
+                case IN_TURN -> Optional.of(line);
+                case PASSED_THE_HEAD -> Optional.empty();
+                case GAVE_UP ->
+                    throw new SqlException(
+                            SqlState.OUT_OF_MEMORY,
+                            "this node has no room for so large a message now; try again later");
+            };
         }
     }
 }

@@ -27,14 +27,15 @@ import java.util.stream.Stream;
 public final class Access {
     public static final Duration FAILOVER_PATIENCE = Duration.ofSeconds(12);
 
-    /** Of SQLSTATEs: a rollback, a lack of resources, and a cancel or an outage. */
-    private static final Set<String> CLASSES_OF_PASSING_TROUBLE = Set.of("40", "53", "57");
-
     private static final Duration WATCH_INTERVAL = Duration.ofMillis(100);
 
     private final Login login;
     private final LiveGrants live;
     private long requests;
+    /** The last that was needed, or null. */
+    private VisiblePart visible;
+
+    private record VisiblePart(Catalog whole, Users.Account account, Grants live, Catalog part) {}
 
     public Access(Login login, LiveGrants live) {
         this.login = login;
@@ -114,19 +115,15 @@ public final class Access {
     }
 
     /**
-     * Runs what looks up names and authorizes their use. If that fails, the outcome is the one that it would have if the graph had only what this user may see,
-     * so that it tells nothing of other relations or their columns, not even that they exist. So the search path skips a relation on which the user has no privilege.
+     * Runs what looks up names and authorizes their use, as if the graph had only what this user may see. So neither success nor failure tells anything of other
+     * relations or their columns, not even that they exist, and the search path skips them.
      */
     public <T> T discreetly(Catalog catalog, Function<Catalog, T> lookup) {
-        try {
+        if (seesInputs()) {
             return lookup.apply(catalog);
-        } catch (SqlException failure) {
-            if (CLASSES_OF_PASSING_TROUBLE.contains(failure.state().code().substring(0, 2)) || seesInputs()) {
-                throw failure;
-            }
         }
         try {
-            return lookup.apply(viewerOf(catalog).partOf(catalog));
+            return lookup.apply(visiblePartOf(catalog));
         } catch (SqlException failure) {
             throw failure.state() == SqlState.UNDEFINED_TABLE
                             && failure.getMessage().startsWith("relation ")
@@ -136,6 +133,19 @@ public final class Access {
                                     .formatted(failure.getMessage(), login.name()))
                     : failure;
         }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // It runs for each statement.
+    private Catalog visiblePartOf(Catalog catalog) {
+        Users.Account account = login.requireAccount();
+        Grants known = live.known();
+        if (visible == null
+                || !visible.whole.equals(catalog)
+                || visible.live != known
+                || !visible.account.equals(account)) {
+            visible = new VisiblePart(catalog, account, known, viewerOf(catalog).partOf(catalog));
+        }
+        return visible.part;
     }
 
     /** Whether the user may change any table at all. */
