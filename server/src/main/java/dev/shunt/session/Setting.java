@@ -135,6 +135,11 @@ enum Setting {
 
     /** A number of hours is shown in POSIX's form, which is how drivers expect to hear of it. */
     private static String timeZone(String value) {
+        if (Zone.isOnlyAnAbbreviation(value)) {
+            throw new SqlException(
+                    SqlState.INVALID_PARAMETER_VALUE,
+                    "invalid value for parameter \"TimeZone\": \"" + value + "\"; name a region, such as Asia/Kolkata");
+        }
         Zone zone = Zone.ofSetting(value);
         return value.matches("[-+.0-9]+") ? zone.name() : value;
     }

@@ -204,6 +204,10 @@ SELECT conkey, conkey[1] AS first, array_position(conkey, 1::smallint) FROM pg_c
 SELECT ARRAY(SELECT attname FROM pg_attribute WHERE attrelid = 'pair'::regclass AND attnum > 0 ORDER BY attnum DESC) AS names
 
 -- An interval's field says what its number counts. A constant key does not replace the zone that a call holds.
+SET TIME ZONE 'IST'
+SET TIME ZONE 'pst'
+SET TIME ZONE 'EST'
+SET TIME ZONE 'CET'
 SET TIME ZONE INTERVAL '-8' HOUR
 SELECT '2026-01-01 00:00Z'::timestamptz::text AS local
 SET TIME ZONE INTERVAL '-08:30' HOUR

@@ -77,6 +77,12 @@ public final class Zone {
                 : region(value.toLowerCase(Locale.ROOT)).orElseGet(() -> named(value));
     }
 
+    /** Whether PostgreSQL refuses it as a setting. To Java, IST is India and PST has a summer time. */
+    public static boolean isOnlyAnAbbreviation(String name) {
+        String lower = name.toLowerCase(Locale.ROOT);
+        return ABBREVIATIONS.getOrDefault(lower, 0) != 0 && region(lower).isEmpty() && !lower.matches("est|mst|hst");
+    }
+
     /** Seconds east of Greenwich. */
     public static Zone ofOffset(int seconds) {
         try {
