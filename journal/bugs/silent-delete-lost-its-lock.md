@@ -11,6 +11,9 @@ So `statement_timeout`, a cancel request and a hang-up end the wait, also that o
 
 A statement that was cancelled while it waited also stayed in the queue. If its transaction went on from a savepoint, it got the lock later, and held others up. It now leaves.
 
+An independent test of this fix (model-run) found that a `DELETE` which was undone kept its lock, now without limit: after `ROLLBACK TO` under `REPEATABLE READ`, and after an error within a savepoint.
+Locks had been freed with the listed counts. They are now freed by the request that took them.
+
 **What is left.** One of two deadlocked transactions fails, as in PostgreSQL. A purge of over 100,000 rows locks a range, and still goes ahead after 7 s: it may have no row in common with the transaction.
 
 **Cost.** A `DELETE` can wait for as long as another client keeps its transaction open. One optional field, and two constants.

@@ -29,7 +29,9 @@ A `DELETE` or an `UPDATE` of a key that the `COPY` *added* did not wait, and fou
 - *A transaction of over 1 MiB,* whose rows the ledger never has.
 - *All of them, once the kept rows take half of the backlog's memory,* a sixteenth of the heap.
 
-A statement that does not name its keys reads the twin, as under PostgreSQL's `READ COMMITTED`, and misses rows that the load adds.
+A statement that does not name its keys reads the twin, as under PostgreSQL's `READ COMMITTED`, and misses rows that the load adds. An independent test of this fix (model-run) showed that
+for a load whose client had gone, where it is wrong. Making all such statements wait would hold up writers of other rows. So they wait only once no node names the load in its report,
+which a node stops doing when the client hangs up or gets an error. `LargeTransactionIT.norDoesALaterDeleteOfARangeMissItsRows` tests that.
 
 **Cost.** That memory on each voter, and the kept rows are computed once more. Four optional fields. In the load's last moments, while those rows go into the backlog, a `DELETE` of one of its keys waits.
 

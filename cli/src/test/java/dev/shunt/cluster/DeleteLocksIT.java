@@ -46,6 +46,28 @@ class DeleteLocksIT {
         }
     }
 
+    @Test
+    void aDeleteThatIsUndoneFreesItsLockAndNoOther(@TempDir Path folder) throws Exception {
+        try (LocalCluster cluster = LocalCluster.start(folder, 1)) {
+            cluster.apply("CREATE TABLE jobs (id INT PRIMARY KEY);");
+            try (Connection holder = cluster.connect(0)) {
+                Postgres.execute(holder, "INSERT INTO jobs VALUES (1), (2), (3)");
+                Postgres.execute(holder, "BEGIN ISOLATION LEVEL REPEATABLE READ; DELETE FROM jobs WHERE id = 1");
+                Postgres.execute(holder, "SAVEPOINT s; DELETE FROM jobs WHERE id = 2; ROLLBACK TO s");
+                assertThat(delete(cluster, "DELETE FROM jobs WHERE id = 2", 20_000))
+                        .isOne();
+
+                Postgres.execute(holder, "DELETE FROM jobs WHERE id = 3");
+                assertThatThrownBy(() -> Postgres.execute(holder, "SELECT 1 / 0"))
+                        .isInstanceOf(SQLException.class);
+                assertThat(delete(cluster, "DELETE FROM jobs WHERE id = 3", 20_000))
+                        .isOne();
+                assertThatThrownBy(() -> delete(cluster, "DELETE FROM jobs WHERE id = 1", 1_000))
+                        .hasFieldOrPropertyWithValue("SQLState", "57014");
+            }
+        }
+    }
+
     private static int delete(LocalCluster cluster, String sql, int timeoutMillis) throws SQLException {
         try (Connection connection = cluster.connect(0);
                 Statement statement = connection.createStatement()) {

@@ -230,6 +230,25 @@ class LargeTransactionIT {
     }
 
     @Test
+    void norDoesALaterDeleteOfARangeMissItsRows(@TempDir Path ownFolder) throws Exception {
+        try (LocalCluster slow = moveToASlowCluster(ownFolder);
+                var threads = Executors.newSingleThreadExecutor();
+                Statement statement = other.createStatement()) {
+            Future<?> copy = threads.submit(() -> {
+                copy(large, 0, 5 * ROWS);
+                return null;
+            });
+            awaitMidLoad(slow, copy);
+            large.abort(Runnable::run);
+            // The manual gives a node a moment to notice.
+            Thread.sleep(3_000);
+            assertThat(statement.executeUpdate(
+                            "DELETE FROM items WHERE id BETWEEN %d AND %d".formatted(4 * ROWS, 4 * ROWS + 9)))
+                    .isEqualTo(5);
+        }
+    }
+
+    @Test
     void aViewFailsOnAnothersRowAtOnceAndOnALargeCopysOnlyAfterIt(@TempDir Path ownFolder) throws Exception {
         try (LocalCluster slow = moveToASlowCluster(ownFolder);
                 var threads = Executors.newSingleThreadExecutor()) {

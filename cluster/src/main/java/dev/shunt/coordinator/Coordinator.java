@@ -186,6 +186,10 @@ final class Coordinator {
         return CompletableFuture.completedFuture(term.ledger().isUnpublishedLargeLoad(point));
     }
 
+    CompletableFuture<Boolean> isAwaited(CommitPoint from) {
+        return CompletableFuture.completedFuture(loads.isAwaited(from));
+    }
+
     CompletableFuture<ToCoordinator.Routes> route(ToCoordinator.FindRoutes request) {
         return loads.route(request);
     }

@@ -87,6 +87,9 @@ public final class CoordinatorService implements Ledger.Leadership {
                 ToCoordinator.IS_LOADING,
                 (_, point) -> loop.submit(() -> current().isLoading(point)));
         transport.serve(
+                ToCoordinator.IS_AWAITED,
+                (_, from) -> loop.submit(() -> current().isAwaited(from)));
+        transport.serve(
                 ToCoordinator.ROUTES,
                 (_, request) -> loop.submit(() -> current().route(request)));
         transport.serveDirectly(

@@ -216,6 +216,11 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
+    public boolean isLoadAwaited(CommitPoint from) {
+        return shape.get().featureLevel() < 5 || coordinator.ask(ToCoordinator.IS_AWAITED, from);
+    }
+
+    @Override
     public RowLocks rowLocks() {
         return locks.open(writes.newHolder());
     }

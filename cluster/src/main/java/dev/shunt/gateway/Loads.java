@@ -20,6 +20,7 @@ import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.replica.files.Scratch;
+import dev.shunt.security.Requester;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
@@ -183,6 +184,7 @@ final class Loads {
         public Outcome commit(List<Catalog.Writable> tables, Optional<SourceOffset> sourceOffset, Counts counts) {
             Deletions deleted = deletions.build(counts);
             LoadManifest manifest = finish();
+            forgetOnceGone(Requester.current());
             var write = new Write(tables, List.of(), List.of(), sourceOffset);
             return (watch.isPresent() ? watch.get().validate(upload.number()) : Optional.of(listedReads.build()))
                     .map(reads -> writes.send(write, reads, deleted, Optional.of(manifest), reserved))
@@ -211,6 +213,18 @@ final class Loads {
             watch = Optional.empty();
             memory.accept(-chargedBytes);
             chargedBytes = 0;
+        }
+
+        /** The coordinator takes a load that no node names for one whose client has gone. This thread cannot look, as it waits for the load. */
+        private void forgetOnceGone(Requester client) {
+            long number = upload.number();
+            Thread.ofVirtual().name("load-client").start(() -> {
+                while (CoordinatorLink.pause() && open.contains(number)) {
+                    if (client.hasGone().getAsBoolean()) {
+                        open.remove(number);
+                    }
+                }
+            });
         }
 
         private LoadManifest finish() {

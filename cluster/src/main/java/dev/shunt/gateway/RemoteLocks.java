@@ -10,7 +10,7 @@ import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -86,10 +86,18 @@ final class RemoteLocks {
 
     private final class Held implements RowLocks {
         private final WritePart.Id holder;
-        private final LongOpenHashSet hashes = new LongOpenHashSet(0);
+
+        /** With the number of the request that first got each. */
+        private final Long2LongOpenHashMap hashes = new Long2LongOpenHashMap(0);
+
         private final KeyBounds.Builder bounds = new KeyBounds.Builder();
         /** No later than the last grant. */
         private long grantedAt;
+
+        private long requests;
+
+        /** The last request that may have got more than is remembered: it was too large, or is not answered. */
+        private long lastUnsure;
 
         private boolean released;
 
@@ -131,6 +139,28 @@ final class RemoteLocks {
         }
 
         @Override
+        public long mark() {
+            return requests;
+        }
+
+        @Override
+        public synchronized void unlockSince(long mark) {
+            if (requests == mark) {
+                return;
+            }
+            unlock(Optional.of(hashes.keySet()
+                    .longStream()
+                    .filter(hash -> hashes.get(hash) > mark)
+                    .toArray()));
+            if (lastUnsure > mark) {
+                var _ = coordinator.call(ToCoordinator.UNLOCK, new ToCoordinator.Unlock(holder, Optional.empty()));
+                lockAgain();
+                lastUnsure = 0;
+            }
+            requests = mark;
+        }
+
+        @Override
         public synchronized void close() {
             open.remove(number());
             hashes.clear();
@@ -154,20 +184,28 @@ final class RemoteLocks {
 
         private Request request(KeysWritten keys) {
             grantedAt = System.nanoTime();
-            return new Request(
-                    new ToCoordinator.Locks(holder, keys, false),
-                    () -> keys.hashes().ifPresent(granted -> remember(granted, keys.bounds())));
+            long unsureBefore = lastUnsure;
+            lastUnsure = ++requests;
+            return new Request(new ToCoordinator.Locks(holder, keys, false), () -> {
+                if (keys.hashes().isPresent() && remember(keys.hashes().get(), keys.bounds())) {
+                    lastUnsure = unsureBefore;
+                }
+            });
         }
 
-        private synchronized void remember(long[] granted, List<KeyBounds> within) {
-            LongStream.of(granted).limit(MOST_REMEMBERED - (long) hashes.size()).forEach(hashes::add);
+        /** False if there is no room for all. */
+        private synchronized boolean remember(long[] granted, List<KeyBounds> within) {
+            long room = MOST_REMEMBERED - (long) hashes.size();
+            LongStream.of(granted).limit(room).forEach(hash -> hashes.putIfAbsent(hash, requests));
             within.forEach(bounds::add);
+            return granted.length <= room;
         }
 
         private synchronized void lockAgain() {
             if (!hashes.isEmpty()) {
                 askedAgain = true;
-                var keys = new KeysWritten(bounds.build(), Optional.of(hashes.toLongArray()));
+                var keys = new KeysWritten(
+                        bounds.build(), Optional.of(hashes.keySet().toLongArray()));
                 var _ = coordinator.call(ToCoordinator.LOCK, new ToCoordinator.Locks(holder, keys, true));
             }
         }

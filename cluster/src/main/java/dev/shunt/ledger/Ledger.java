@@ -214,6 +214,14 @@ public final class Ledger implements LogApplier {
                 .flatMap(large -> large.undeleted(hashes));
     }
 
+    /** The number of the one that took its place just after this point. */
+    public synchronized Optional<Long> unpublishedLargeLoadAfter(CommitPoint from) {
+        return twinned.all().stream()
+                .filter(twins -> twins.from().equals(from))
+                .map(Twins::load)
+                .findFirst();
+    }
+
     /** All the pieces of the transaction, if the part would commit it now unless one of its keys were locked. */
     public synchronized Optional<List<ChangeBlock>> blocksCommittedBy(WritePart part) {
         return transactions.blocksCommittedBy(part);

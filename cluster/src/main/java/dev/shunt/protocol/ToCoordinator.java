@@ -60,6 +60,10 @@ public interface ToCoordinator {
     /** Gives whether what was committed at the point is a load that is still being applied in parts. */
     Endpoint<CommitPoint, Boolean> IS_LOADING = new Endpoint<>("is-loading", CommitPoint.class, Boolean.class);
 
+    /** Gives whether a node still names the large load that began after the point, as it does while that one's client waits. */
+    @Since(5)
+    Endpoint<CommitPoint, Boolean> IS_AWAITED = new Endpoint<>("is-awaited", CommitPoint.class, Boolean.class);
+
     /** Is answered once the keys are locked. */
     Endpoint<Locks, Void> LOCK = new Endpoint<>("lock", Locks.class, Void.class);
 

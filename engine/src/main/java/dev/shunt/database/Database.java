@@ -55,6 +55,9 @@ public interface Database {
 
     void endTurn(TableKeys key);
 
+    /** Whether the client of the large transaction that began after this point still waits for it. If not, it may have gone on to other writes. */
+    boolean isLoadAwaited(CommitPoint from);
+
     /** For one transaction. The caller closes it. */
     RowLocks rowLocks();
 

@@ -5,6 +5,7 @@ import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Privilege;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
@@ -454,12 +455,38 @@ final class DataStatements {
             latest.close();
             throw e;
         }
+        if (mayMissRowsOf(load.get(), bound) && !isAwaited(load.get(), latest)) {
+            // Its client may have sent this statement after it, so it must not end up on top.
+            CommitPoint point = latest.point();
+            latest.close();
+            return transaction.snapshotAfterLoad(point);
+        }
         return new ReadsDuringLoad(transaction, client)
                 .choose(
                         latest,
                         load.get(),
                         namesReadBy(bound).distinct().toList(),
                         !(bound instanceof BoundStatement.Query));
+    }
+
+    private static boolean mayMissRowsOf(UnfinishedLoad load, BoundStatement statement) {
+        return switch (statement) {
+            case BoundStatement.Update update ->
+                load.affected().contains(update.table().name());
+            case BoundStatement.Delete delete ->
+                load.affected().contains(delete.table().name());
+            case BoundStatement.Insert _, BoundStatement.Query _ -> false;
+        };
+    }
+
+    /** Closes the snapshot if it throws. */
+    private boolean isAwaited(UnfinishedLoad load, Snapshot latest) {
+        try {
+            return transaction.isLoadAwaited(load.from());
+        } catch (RuntimeException e) {
+            latest.close();
+            throw e;
+        }
     }
 
     /** Warns of the views that are not as the client would expect, and gives the snapshot that the statement is to read. */

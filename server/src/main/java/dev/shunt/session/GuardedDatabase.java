@@ -111,6 +111,12 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     }
 
     @Override
+    public boolean isLoadAwaited(CommitPoint from) {
+        requireWriter();
+        return database.isLoadAwaited(from);
+    }
+
+    @Override
     public RowLocks rowLocks() {
         requireWriter();
         return database.rowLocks();

@@ -30,7 +30,7 @@ final class TransactionBlock {
     /** With a changed setting of the greatest length. */
     private static final long BYTES_PER_SAVEPOINT = 4 << 10;
 
-    private record Savepoint(String name, List<Runnable> undo) {}
+    private record Savepoint(String name, Runnable unlock, List<Runnable> undo) {}
 
     private final Transaction transaction;
     private final Settings settings;
@@ -143,6 +143,9 @@ final class TransactionBlock {
         }
         if (savepoints.isEmpty()) {
             discard();
+        } else {
+            // As in PostgreSQL: whatever the client does next, it cannot keep what came after that.
+            savepoints.getLast().unlock.run();
         }
         return reported;
     }
@@ -178,8 +181,10 @@ final class TransactionBlock {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "a transaction may keep " + MAX_SAVEPOINTS + " savepoints");
         }
 
-        savepoints.add(
-                new Savepoint(name, List.of(portals.mark(), transaction.savepoint(), settings.mark(), cursors.mark())));
+        savepoints.add(new Savepoint(
+                name,
+                transaction.markLocks(),
+                List.of(portals.mark(), transaction.savepoint(), settings.mark(), cursors.mark())));
     }
 
     void release(String name) {
@@ -190,6 +195,7 @@ final class TransactionBlock {
     void rollBackTo(String name) {
         requireBegun("ROLLBACK TO SAVEPOINT");
         savepoints.subList(indexOf(name) + 1, savepoints.size()).clear();
+        savepoints.getLast().unlock.run();
         savepoints.getLast().undo.forEach(Runnable::run);
         state = State.EXPLICIT;
     }

@@ -304,6 +304,11 @@ public final class FakeDatabase implements Database {
         return publishedPosition;
     }
 
+    @Override
+    public boolean isLoadAwaited(CommitPoint from) {
+        return true;
+    }
+
     /** Each is lost at once. */
     @Override
     public RowLocks rowLocks() {
@@ -323,6 +328,14 @@ public final class FakeDatabase implements Database {
             public boolean renew(List<TableKeys> keys) {
                 return renewal.getAsBoolean();
             }
+
+            @Override
+            public long mark() {
+                return 0;
+            }
+
+            @Override
+            public void unlockSince(long mark) {}
 
             @Override
             public void lockTable(StoreId table) {}

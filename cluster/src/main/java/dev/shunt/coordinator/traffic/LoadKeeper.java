@@ -3,6 +3,7 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.ledger.LoadLocks;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToCoordinator;
@@ -83,6 +84,14 @@ public final class LoadKeeper {
                     "the write was not committed: its node was out of touch for too long; run it again");
         }
         return CompletableFuture.completedFuture(routes(load, usable));
+    }
+
+    public boolean isAwaited(CommitPoint from) {
+        return term.ledger()
+                .unpublishedLargeLoadAfter(from)
+                .filter(load -> roster.reports().values().stream()
+                        .anyMatch(report -> report.openLoads().contains(load)))
+                .isPresent();
     }
 
     /** False while another large load is under way, or a migration waits for its turn between two. */

@@ -106,6 +106,12 @@ final class CountedRows {
         }
     }
 
+    /** Gives what frees the locks that are taken from now on. */
+    Runnable markLocks() {
+        long mark = locks.map(RowLocks::mark).orElse(0L);
+        return () -> locks.ifPresent(held -> held.unlockSince(mark));
+    }
+
     /** Forgets those of the changes that have been rolled back. */
     void keepBelow(long place) {
         var dropped = new ArrayList<Count>();
@@ -116,7 +122,6 @@ final class CountedRows {
             long freed = dropped.stream().mapToLong(Count::bytes).sum();
             bytes -= freed;
             memory.accept(-freed);
-            byTable(dropped).forEach((table, counts) -> locks.ifPresent(held -> held.unlock(table, keysOf(counts))));
         }
         spilled.values().removeIf(counts -> !counts.keepBelow(place));
     }

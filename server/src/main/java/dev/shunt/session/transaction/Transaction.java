@@ -286,6 +286,16 @@ public final class Transaction {
         };
     }
 
+    /** Gives what frees the locks that are taken from now on. */
+    public Runnable markLocks() {
+        return counted.markLocks();
+    }
+
+    /** Whether the large transaction that began after this point has a client that still waits for it. */
+    public boolean isLoadAwaited(CommitPoint from) {
+        return cancellation.interruptibly(() -> database.isLoadAwaited(from));
+    }
+
     public void requireWritable() {
         if (readOnly) {
             throw new SqlException(SqlState.READ_ONLY_TRANSACTION, "cannot write in a read-only transaction");
