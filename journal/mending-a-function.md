@@ -15,6 +15,6 @@
 The switch is one for the whole process, as nothing else reaches every evaluation. It and three short branches go when level 4 does.
 
 **What else that test found.** The first fix refused some patterns and literals that had been taken, and one live view with such a text kept all from being built again (P2-1).
-They now get their right meaning, but for a date with a zone after a hyphen. Constants that had been folded stayed wrong (P2-2), so the live text is also planned again.
+They now get their right meaning, but for a date with a zone after a hyphen. Constants that had been folded stayed wrong (P2-2), so the live text is also planned again, and once more after each migration that was then under way (D2-1).
 
-**Tests.** `UpgradeIT.mendedCallsWaitForTheirLevelAndTheirViewsAreThenBuiltAgain`, `SemanticChangesTest` and `SemanticsTest.soItIsIfOnlySomeCallsWereMended`.
+**Tests.** `UpgradeIT.mendedCallsWaitForTheirLevelAndTheirViewsAreThenBuiltAgain`, `SemanticChangesTest` and two cases of `SemanticsTest`.

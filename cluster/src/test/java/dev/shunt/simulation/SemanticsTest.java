@@ -149,6 +149,22 @@ class SemanticsTest {
     }
 
     @Test
+    void soIsOneThatWasHeldMeanwhile() {
+        var rehearsal = new Rehearsal(1);
+        GraphVersion right =
+                addWrongly("SELECT amount > 1 FROM orders", "SELECT amount > 2 FROM orders", true, rehearsal);
+        long held = rehearsal.cluster.state().journal().lastMigration();
+        failOverFrom(new Semantics(OWN.version(), Zone.hashesOfRules()), rehearsal);
+
+        rehearsal.await(rehearsal.cluster.operator.askToPromote(held));
+        rehearsal.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(pin(rehearsal).catalog().relations().get("extra"))
+                .isEqualTo(right.catalog().relations().get("extra"));
+        assertThat(rehearsal.cluster.log.witness().semantics()).contains(new Step.AdoptSemantics(OWN, false));
+    }
+
+    @Test
     void oneWithoutStoresIsReadUntilThen() {
         var rehearsal = new Rehearsal(1);
         SimulatedCluster cluster = rehearsal.cluster;
@@ -211,6 +227,10 @@ class SemanticsTest {
 
     /** As if another release had planned one text as this one plans another. Gives the version that would have been right. */
     private static GraphVersion addWrongly(String text, String plannedAs, Rehearsal rehearsal) {
+        return addWrongly(text, plannedAs, false, rehearsal);
+    }
+
+    private static GraphVersion addWrongly(String text, String plannedAs, boolean hold, Rehearsal rehearsal) {
         rehearsal.cluster.traffic.stop();
         rehearsal.world.runFor(Duration.ofSeconds(5));
         Journal journal = rehearsal.cluster.state().journal();
@@ -227,6 +247,7 @@ class SemanticsTest {
         begin(
                 new Plan(plan.tables(), plan.transition(), wrong, plan.nextFreeNumber(), plan.work()),
                 "extra",
+                hold,
                 rehearsal);
         rehearsal.world.runFor(Duration.ofSeconds(2));
         return right;
@@ -327,11 +348,15 @@ class SemanticsTest {
     }
 
     private static void begin(Plan plan, String view, Rehearsal rehearsal) {
+        begin(plan, view, false, rehearsal);
+    }
+
+    private static void begin(Plan plan, String view, boolean hold, Rehearsal rehearsal) {
         Journal journal = rehearsal.cluster.state().journal();
         GraphVersion live = journal.live();
         var migration = new Migration(
                 journal.lastMigration() + 1,
-                new Submission("other-" + view, "", "ann", Optional.empty(), Optional.empty(), false, false, 0),
+                new Submission("other-" + view, "", "ann", Optional.empty(), Optional.empty(), false, hold, 0),
                 plan,
                 PlanFootprint.of(live, plan, Set.of(view)),
                 List.of(),
@@ -341,7 +366,7 @@ class SemanticsTest {
                 0,
                 Optional.empty(),
                 0,
-                new PlanOptions(false, false, false, Optional.empty()));
+                new PlanOptions(false, false, false, Optional.empty(), 0, hold));
         rehearsal.cluster.log.replay(
                 new Entry(rehearsal.cluster.log.term(), new Step.BeginMigration(migration, journal.firstFreeNumber())));
     }

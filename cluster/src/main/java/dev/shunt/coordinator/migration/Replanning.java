@@ -12,13 +12,14 @@ import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * After a change of {@link Semantics#version}, plans the whole live text again, by applying it as a person would. Views with stores
+ * After {@link Semantics} that planned otherwise, plans the whole live text again, by applying it as a person would. Views with stores
  * have been set aside and built again by then, so this is for those that are computed on read. They stay readable meanwhile.
  * The same gives back the tables that a conversion has left unreadable.
  */
@@ -37,6 +38,12 @@ public final class Replanning {
     private Duration triedAt = Duration.ZERO;
     private boolean busy;
 
+    /** The newest migration that may have been planned under the old semantics. Once each has ended, the text is planned again. */
+    private OptionalLong lastInherited = OptionalLong.empty();
+
+    private long inheritedAtLastTry;
+    private boolean awaitsInherited;
+
     public Replanning(
             LeaderTerm term, SemanticsKeeper semantics, Function<ApplyRequest, CompletableFuture<ApplyReply>> apply) {
         this.term = term;
@@ -49,11 +56,22 @@ public final class Replanning {
         if (busy || !serving || !isOutdated(journal)) {
             return;
         }
+        lastInherited = OptionalLong.of(lastInherited.orElseGet(journal::lastMigration));
+        if (awaitsInherited && countInherited(journal) == inheritedAtLastTry) {
+            return;
+        }
+        awaitsInherited = false;
         if (hasGoneThrough(journal)) {
             finish();
         } else if (isDue(journal)) {
             begin(journal);
         }
+    }
+
+    private long countInherited(Journal journal) {
+        return journal.running().stream()
+                .filter(running -> running.migration().id() <= lastInherited.orElseThrow())
+                .count();
     }
 
     private boolean isOutdated(Journal journal) {
@@ -84,6 +102,7 @@ public final class Replanning {
         ApplyRequest request = SetAsideRebuilds.request(journal, OPTIONS, TOKEN_PREFIX);
         lastToken = Optional.of(request.token());
         triedAt = term.loop().now();
+        inheritedAtLastTry = countInherited(journal);
         busy = true;
         term.await(
                 apply.apply(request),
@@ -104,6 +123,11 @@ public final class Replanning {
     }
 
     private void finish() {
+        if (inheritedAtLastTry > 0) {
+            lastToken = Optional.empty();
+            awaitsInherited = true;
+            return;
+        }
         busy = true;
         term.afterwards(term.append(new Step.AdoptSemantics(Semantics.ofThisProcess(), false)), () -> busy = false);
     }
