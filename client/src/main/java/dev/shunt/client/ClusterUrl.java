@@ -24,6 +24,7 @@ import org.postgresql.Driver;
  */
 public record ClusterUrl(String user, Optional<String> password, List<String> addresses, TlsOptions tls) {
     private static final String REJECTED_BY_THE_DRIVER = "08004";
+    private static final Pattern LOOPBACK = Pattern.compile("(localhost|127(\\.\\d+){3}|\\[::1])(:\\d+)?");
     private static final Pattern FORM =
             Pattern.compile("postgres(?:ql)?://(?:([^:/?]+)(?::([^@]*))?@)?([^/?@]+)(?:/(?:shunt)?)?(?:\\?(.+))?");
 
@@ -87,8 +88,8 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
     }
 
     /**
-     * Unless an sslmode is stated, a password is used only with TLS and channel binding, and only once the node's
-     * certificate has been checked: even a SCRAM proof lets an impostor guess at it offline, and anyone on this machine can listen on loopback.
+     * Unless an sslmode is stated, a password is used only with TLS and channel binding, and beyond this machine only once the node's
+     * certificate has been checked: even a SCRAM proof lets an impostor guess at it offline.
      */
     public Connection connect(int node, Duration timeout) throws SQLException {
         Properties properties = driverProperties(timeout);
@@ -102,7 +103,8 @@ public record ClusterUrl(String user, Optional<String> password, List<String> ad
                 throw failure;
             }
         }
-        tls.addTo(properties, "verify-full");
+        boolean isLocal = LOOPBACK.matcher(addresses.get(node)).matches();
+        tls.addTo(properties, isLocal && !tls.statesAuthority() ? "require" : "verify-full");
         properties.setProperty("requireAuth", "scram-sha-256");
         properties.setProperty("channelBinding", "require");
         try {

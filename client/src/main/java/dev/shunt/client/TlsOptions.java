@@ -38,6 +38,10 @@ public record TlsOptions(Map<String, String> given) {
         return option(MODE, "PGSSLMODE").isPresent();
     }
 
+    boolean statesAuthority() {
+        return option(AUTHORITY, "PGSSLROOTCERT").isPresent();
+    }
+
     void addTo(Properties driver, String modeUnlessStated) {
         Optional<String> authority = option(AUTHORITY, "PGSSLROOTCERT");
         String mode = option(MODE, "PGSSLMODE").orElse(modeUnlessStated);
