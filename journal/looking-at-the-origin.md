@@ -37,6 +37,8 @@ Several rules had to guess, and each was wrong in one direction. A rewritten row
 These now only put the table *in doubt*. The reader then commits nothing, and compares the rows that it would commit, on its own thread, taking more transactions for step 3. So a trace that is too wide costs time and no stop,
 and can be wide enough: it covers a schema's name and a replica identity that changed back. Every snapshot and every reading from the beginning is in doubt too.
 
+An independent test (model-run) showed that a doubt passed where the comparison was blind, and that a grant stopped a table whose key it could not compare. Now a blind spot stops the source just if no new owner or grant explains the trace.
+
 We did not use the table's own row in `pg_class` as the trace. Each `GRANT`, `TRUNCATE` and new column writes it, and would hold the source for one reading of the table.
 
 ## MySQL's list of events
@@ -73,6 +75,6 @@ A table that `b213ac10` has begun to fill in sight is finished in sight.
 
 ## Left
 - A round's progress is not saved, so a table whose round outlasts the time between restarts is never compared to its end.
-- MySQL's `DOUBLE`, `JSON` and `BIT`, and PostgreSQL's intervals and rarer types, are compared only for NULL. A table with such a key is not compared.
+- Rare types, such as `timetz`, geometries and long bit strings, are compared only for NULL. A table with such a key is not compared.
 - A row that is wrong, and is written whole again before its turn, is never reported.
 - MariaDB has not been run.

@@ -6,8 +6,8 @@
 
 **Cause.** `TableFill` committed each range of keys as it came. That is right for a hidden column, but nothing hid a table.
 
-**Fix.** Its ranges and its changes wait in `HiddenRows`, and land as one transaction. See [the options](../looking-at-the-origin.md#tables-that-fill-k59). A first copy into empty tables still fills in sight.
+**Fix.** Its ranges and its changes wait in `HiddenRows`, and land as one transaction. See [the options](../looking-at-the-origin.md#tables-that-fill-k59). A first copy was committed as its rows came too, and is now one transaction, as a second copy always was.
 
 **Test.** `AddedTableTest`.
 
-**Cost.** A scratch file of the table's size on the coordinator's node. A failover begins the table again, and the source's other tables wait while it lands.
+**Cost.** A scratch file of the table's size on the coordinator's node. A failover begins the table again, and the source's other tables wait while it lands. A failover also begins all of a first copy again, where it kept the finished tables.

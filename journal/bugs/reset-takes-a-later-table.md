@@ -12,4 +12,5 @@
 
 **Cost.** One optional field in a source's JSON.
 
-**Left.** While a reset source is stopped, clients can still write to the tables that were reset, since deleting their rows is the remedy for some stops. The reset replaces those rows too.
+**The rest.** While a reset source was stopped, clients could still write to its tables, and the reset replaced those rows too. `Feeders` now keeps a table that a reset has given up.
+The exception is one without a key that follows only a topic, as deleting its rows is the remedy for a stop there. `OnlyCopyTest.noClientWritesToATableWhoseRowsAResetHasGivenUp` shows it.

@@ -13,4 +13,5 @@ for a lost tombstone in the same way (N-C4). A table that was dropped in Postgre
 
 **Cost.** One optional field in a source's JSON. A coordinator of `b213ac10` ignores it.
 
-**Left.** A topic that goes back and grows past the position again before the source has looked.
+**The rest.** A topic could also go back and grow past the position before the source had looked. The position now has a fingerprint of each partition's last record, which is read again at each start and after any silence of the brokers.
+That costs a consumer and a fetch. A source with a `connector` [compares its rows](../looking-at-the-origin.md) instead. `TopicHistoryIT.aTopicThatHasGoneBackStopsTheSourceThoughItHasGrownPastThePosition` shows it.

@@ -31,6 +31,7 @@ class DebeziumCatalogIT {
             CREATE TABLE lent (id INT PRIMARY KEY, n INT);
             CREATE TABLE recoded (id INT PRIMARY KEY, code TEXT);
             CREATE TABLE listed (id INT PRIMARY KEY, w INT);
+            CREATE TABLE odd (id TEXT PRIMARY KEY, zero REAL, wide FLOAT8, zeros FLOAT8[], term INTERVAL, days DATE[], times TIMESTAMPTZ[], opens TEXT);
             CREATE TABLE misspelt (id INT PRIMARY KEY /* misspelt */);
             CREATE TABLE excluded (id INT PRIMARY KEY /* excluded */);
             CREATE TABLE unlisted (id INT PRIMARY KEY /* unlisted */);
@@ -51,6 +52,8 @@ class DebeziumCatalogIT {
             CREATE TABLE renamed (id INT PRIMARY KEY, n INT); INSERT INTO renamed VALUES (1, 0);
             CREATE TABLE lent (id INT PRIMARY KEY, n INT); INSERT INTO lent VALUES (1, 0);
             CREATE TABLE recoded (id INT PRIMARY KEY, code TEXT NOT NULL UNIQUE); INSERT INTO recoded VALUES (0, 'a'), (2, 'b');
+            CREATE TABLE odd (id INET PRIMARY KEY, zero REAL, wide REAL, zeros FLOAT8[], term INTERVAL, days DATE[], times TIMESTAMPTZ[], opens TIMETZ);
+            INSERT INTO odd VALUES ('10.0.0.1', '-0', 0.1, '{1,-0,NULL}', '1 year -3 days 25:00:01.000005', '{2020-02-29}', ARRAY[now()], '09:00+00');
             CREATE TABLE listed (id INT PRIMARY KEY); INSERT INTO listed VALUES (1);
             CREATE TABLE misspelt (id INT PRIMARY KEY); INSERT INTO misspelt VALUES (1);
             CREATE TABLE excluded (id INT PRIMARY KEY, w INT); INSERT INTO excluded VALUES (1, 1);
@@ -145,6 +148,19 @@ class DebeziumCatalogIT {
                 INSERT INTO lent VALUES (2, 2)""");
         rig.await("lent", State.STOPPED, "it had another name or schema for a while");
         assertThat(rig.query("TABLE lent")).containsExactly(List.of("1", "1"));
+    }
+
+    @Test
+    void aColumnThatCannotBeComparedPassesOnlyIfHarmlessDdlExplainsTheDoubt() {
+        follow("odd");
+        rig.await("odd", State.STREAMING, "not compared with the origin: odd (opens)");
+        origin.execute("""
+                INSERT INTO odd SELECT '10.0.0.2', zero, wide, zeros, term, days, times, opens FROM odd;
+                ALTER TABLE odd OWNER TO pg_monitor""");
+        rig.awaitRows("SELECT count(*) FROM odd", "2");
+        origin.execute(
+                "ALTER TABLE odd RENAME TO even; UPDATE even SET opens = '10:00+00'; ALTER TABLE even RENAME TO odd");
+        rig.await("odd", State.STOPPED, "the types of odd (opens)");
     }
 
     @Test

@@ -7,6 +7,7 @@ import dev.shunt.testing.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -26,7 +27,17 @@ import org.junit.jupiter.params.provider.ValueSource;
 @ValueSource(booleans = {false, true})
 class DebeziumMySqlIT {
     private static final List<String> TABLES = List.of(
-            "undone", "prepared", "unlogged", "patched", "worded", "skipped", "ordinary", "rounded", "configured");
+            "undone",
+            "prepared",
+            "unlogged",
+            "patched",
+            "worded",
+            "joined",
+            "hidden",
+            "skipped",
+            "ordinary",
+            "rounded",
+            "configured");
 
     @TempDir
     private static Path folder;
@@ -66,18 +77,20 @@ class DebeziumMySqlIT {
                         + "INSERT INTO dated VALUES (1, 1, '1970-01-01'); ALTER TABLE rounded MODIFY v FLOAT; UPDATE rounded SET v = 1234567");
         there("""
                 SET sql_mode = ''; INSERT INTO undated VALUES (1, '0000-00-00'); INSERT INTO keyless VALUES (1, 1);
+                ALTER TABLE keyless MODIFY v BIGINT;
                 CREATE TABLE typed (bytes BINARY(2), name VARCHAR(9) CHARSET latin1, at TIMESTAMP(3), n INT(5) ZEROFILL,
-                    price DECIMAL(9, 3), size ENUM('s', 'l'), opens TIME(2), born YEAR, ratio DOUBLE, doc JSON,
-                    PRIMARY KEY (bytes, name, at));
+                    price DECIMAL(9, 3), size ENUM('s', 'l'), opens TIME(2), born YEAR, ratio DOUBLE, doc JSON, flag BIT(1),
+                    PRIMARY KEY (size, bytes, name, at));
                 SET cte_max_recursion_depth = 2000;
                 INSERT INTO typed WITH RECURSIVE s (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 1100)
                 SELECT char(i % 250), concat(elt(i % 3 + 1, 'B', 'a', 'é''?'), i), '2020-01-01 00:00:00.5' + INTERVAL i SECOND, i,
-                    i * 1.505, 'l', '09:30:00.25', 1999, rand(), if(i % 2, NULL, 'null') FROM s""");
+                    i * 1.505, if(i > 50, 's', 'l'), '09:30:00.25', 1999, rand() * pow(10, i % 60 - 30),
+                    elt(i % 3, 'null', json_object('at', now(), 'n', json_array(1e10 * rand(), 1.50, ~0, 'é"'))), i % 2 FROM s""");
         connect.connect(connector, mysql);
         rig = new SourceRig(LocalCluster.start(own, 1));
-        rig.cluster.apply(graph + """
+        rig.cluster.apply(SourceRig.REJECTS + graph + """
                 CREATE TABLE typed (bytes TEXT, name TEXT, at TIMESTAMPTZ, n BIGINT, price NUMERIC(9, 2), size TEXT, opens TIME,
-                    born INT, ratio FLOAT8, doc JSONB, PRIMARY KEY (bytes, name, at));""");
+                    born INT, ratio FLOAT8, doc JSONB, flag BOOLEAN, PRIMARY KEY (size, bytes, name, at));""");
     }
 
     @AfterParameterizedClassInvocation
@@ -131,6 +144,25 @@ class DebeziumMySqlIT {
     }
 
     @Test
+    void norAfterSuchAStatementWithAJoin() {
+        follow("joined");
+        there("SET binlog_format = STATEMENT; UPDATE (SELECT 1 id) o JOIN joined USING (id) SET v = 2");
+        there("INSERT INTO joined VALUES (3, 3)");
+        stopsUnchanged("joined", "logged as a statement");
+    }
+
+    @Test
+    void aLoginMustSeeEveryFollowedColumn() {
+        there("""
+                CREATE USER narrow IDENTIFIED BY 'sesame'; GRANT REPLICATION CLIENT, REPLICATION SLAVE ON *.* TO narrow;
+                GRANT SELECT (id) ON hidden TO narrow""");
+        var login = new HashMap<>(mysql.login());
+        login.put("user", "narrow");
+        rig.declare(Map.of("hidden", connect.source(connector, login, Optional.empty(), "hidden")));
+        rig.await("hidden", State.STOPPED, "shows no column v of hidden to narrow");
+    }
+
+    @Test
     void norAfterATransactionThatTheConnectorHasSkipped() {
         follow("skipped");
         connect.stop(connector);
@@ -179,17 +211,21 @@ class DebeziumMySqlIT {
     }
 
     @Test
-    void aTableWithoutAKeyIsComparedToo() {
-        follow("keyless");
-        there("INSERT INTO keyless VALUES (1, 1); SET sql_log_bin = 0; INSERT INTO keyless VALUES (1, 1)");
-        rig.await("keyless", State.STOPPED, "keyless has 0 rows that are not at the origin, and lacks 1 that are");
+    void aTableWithoutAKeyIsComparedTooThoughARowWasRejected() {
+        rig.declare(Map.of("keyless", connect.source(connector, mysql.login(), Optional.of("rejects"), "keyless")));
+        rig.awaitRows("TABLE keyless", "1 1");
+        there(
+                "INSERT INTO keyless VALUES (1, 1), (2, 9999999999); SET sql_log_bin = 0; INSERT INTO keyless VALUES (1, 1)");
+        rig.await("keyless", State.STOPPED, "keyless has 0 rows that are not at the origin, and lacks 2 that are");
     }
 
     @Test
     void soIsOneWithAKeyOfBytesTextAndATime() {
         declare("typed");
         rig.awaitRows("SELECT count(*) FROM typed", "1100");
-        there("UPDATE typed SET n = n + 1 WHERE n < 100; SET sql_log_bin = 0; DELETE FROM typed WHERE name = 'B999'");
+        there("UPDATE typed SET n = n + 5000 WHERE n < 100");
+        rig.awaitRows("SELECT max(n) FROM typed", "5099");
+        there("SET sql_log_bin = 0; DELETE FROM typed WHERE name = 'B999'");
         rig.await("typed", State.STOPPED, "B999, 2020-01-01 00:16:39.5+00) of typed is not at the origin");
     }
 

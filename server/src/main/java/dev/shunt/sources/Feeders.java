@@ -1,8 +1,10 @@
 package dev.shunt.sources;
 
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.sources.sink.Target;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -11,7 +13,8 @@ import java.util.function.Predicate;
 
 /**
  * Tells which source each table belongs to. A removed source keeps its tables, as it would go on over whatever was written meanwhile. One
- * that has stopped before it has a position for a table does not, so that the rows which are in its way can be deleted.
+ * that has stopped before it has a position for a table does not, so that the rows which are in its way can be deleted, unless a reset
+ * has given those up.
  */
 final class Feeders {
     /** It is asked for each write, and a record takes long to parse. */
@@ -43,6 +46,7 @@ final class Feeders {
                         .record()
                         .ifPresent(record -> tables.keySet().stream()
                                 .filter(table -> hasPosition(record, table)
+                                        || willBeReplaced(record, table)
                                         || (!key.isStopped
                                                 && !record.removed()
                                                 && record.spec().tables().containsKey(table)))
@@ -51,6 +55,19 @@ final class Feeders {
             sourceByTable = found;
         }
         return sourceByTable;
+    }
+
+    /** A Kafka source that follows only its topics refuses other rows in a table without a key, which must then be deleted. */
+    private boolean willBeReplaced(SourceRecord record, String table) {
+        Catalog.Writable found = tables.get(table);
+        return !record.removed()
+                && record.spec().tables().containsKey(table)
+                && record.wasResetFor(new Target(found))
+                && !(found.definition().hasRowId()
+                        && record.spec()
+                                .kafka()
+                                .filter(SourceSpec.Kafka::followsOnlyTopics)
+                                .isPresent());
     }
 
     /** That outlasts a renaming of the table, and its leaving the declaration until the source's next commit. */

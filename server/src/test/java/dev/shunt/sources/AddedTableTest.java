@@ -33,6 +33,22 @@ class AddedTableTest {
         }
     }
 
+    @Test
+    void norOfAFirstCopy() throws SQLException {
+        try (var server = new FollowedServer(TABLES, THERE)) {
+            server.execute(
+                    "INSERT INTO first VALUES (1); INSERT INTO added SELECT generate_series(1, 3000), repeat('x', 1000)");
+            Set<Integer> counts = ConcurrentHashMap.newKeySet();
+            server.database.beforeCommit(() -> counts.add(
+                    server.rows("first").size() + server.rows("added").size()));
+
+            server.follow("first", "added");
+
+            server.awaitSame("added");
+            assertThat(counts).isSubsetOf(0, 3001);
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(
             strings = {

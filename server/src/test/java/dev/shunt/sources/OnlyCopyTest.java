@@ -29,6 +29,20 @@ class OnlyCopyTest {
         }
     }
 
+    @Test
+    void noClientWritesToATableWhoseRowsAResetHasGivenUp() throws SQLException {
+        try (var server = new FollowedServer(TABLES, TABLES)) {
+            server.declare("t");
+            server.await(State.STOPPED, "no publication");
+            assertThat(server.sources.followedTables(server.database.recentCatalog()))
+                    .isEmpty();
+            server.sources.reset("source");
+            server.await(State.STOPPED, "no publication");
+            assertThat(server.sources.followedTables(server.database.recentCatalog()))
+                    .containsOnlyKeys("t");
+        }
+    }
+
     @ParameterizedTest
     @ValueSource(booleans = {false, true})
     void aDroppedTableIsNotReplacedByOneThatIsCreatedAfterTheStop(boolean inAnOutage) throws SQLException {

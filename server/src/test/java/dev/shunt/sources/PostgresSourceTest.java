@@ -203,15 +203,20 @@ class PostgresSourceTest {
 
     @Test
     void aTableThatIsRewrittenWhileAnotherIsCopiedIsNotCopiedAsEmpty() throws SQLException {
-        try (var server = new FollowedServer(TABLES, FILLED)) {
+try (var server = new FollowedServer(TABLES.replaceFirst("v INT", "v TEXT"), FILLED.replaceFirst("v INT", "v TEXT"))) {
             var tried = new AtomicBoolean();
             Set<List<String>> copies = ConcurrentHashMap.newKeySet();
-            server.database.beforeCommit(() -> {
-                if (server.query(COPIES_T).contains("t") && !tried.getAndSet(true)) {
+            // So many go to a load while they are being copied.
+            server.execute("INSERT INTO t SELECT generate_series(2, 5000), repeat('x', 1000)");
+            server.database.beforeLoadedRow(() -> {
+                if (!tried.get() && server.query(COPIES_T).contains("t")) {
+                    tried.set(true);
                     server.execute("""
                             DO $$ BEGIN LOCK u NOWAIT; ALTER TABLE u ALTER v TYPE BIGINT;
                             EXCEPTION WHEN lock_not_available THEN END $$""");
                 }
+            });
+            server.database.beforeCommit(() -> {
                 if (hasWholeCopies(server, 2)) {
                     copies.add(server.rows("u"));
                 }

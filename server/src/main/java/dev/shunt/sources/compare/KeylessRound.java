@@ -7,6 +7,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
@@ -54,10 +55,14 @@ final class KeylessRound {
             waits.awaitStream();
             here.forEach(row -> count(counts, origin.digestOf(row), Reading.HERE_AFTER));
             long lacking = excess(counts, Reading.THERE, Reading.HERE_AFTER);
-            boolean hasRejects = here.stale().keys().containsKey(here.target().id());
+            int table = here.target().id();
+            // A rejected update leaves one row of each sort.
+            long excused = here.stale().isFull(table)
+                    ? Long.MAX_VALUE
+                    : here.stale().keys().getOrDefault(table, Set.of()).size();
             return Optional.of("%s has %d rows that are not at the origin, and lacks %d that are"
                             .formatted(here.target().name(), extra, lacking))
-                    .filter(_ -> extra + lacking > 0 && !hasRejects && watch.isUntouched(NO_KEY));
+                    .filter(_ -> Math.max(extra, lacking) > excused && watch.isUntouched(NO_KEY));
         }
     }
 

@@ -29,6 +29,8 @@ final class MySqlOrigin extends OriginServer {
     /** One server's part of a set of GTIDs, such as {@code 3e11fa47-...:1-5:8-9}. */
     private static final Pattern GTIDS = Pattern.compile("([\\p{XDigit}-]{36})(?:[:-](\\d+))+");
 
+    private static final Pattern PLAIN_LABELS = Pattern.compile("(?:'[^'?\\\\]*+',?)++\\)");
+
     private static final Form BASE64 = new Form("replace(to_base64(%1$s), '\\n', '')", Optional.of("from_base64(?)"));
     /** MySQL does not read the zone in {@code 12:00:00+00}. */
     private static final Form MOMENT = new Form("%1$s", Optional.of("substring_index(?, '+', 1)"));
@@ -133,14 +135,23 @@ final class MySqlOrigin extends OriginServer {
 
     @Override
     String columnsQuery() {
-        return "SELECT table_schema, table_name, column_name, data_type FROM information_schema.columns"
-                + " WHERE concat(table_schema, '.', table_name) LIKE ?";
+        return "SELECT table_schema, table_name, column_name, if(data_type IN ('double', 'bit', 'enum'), column_type, data_type)"
+                + " FROM information_schema.columns WHERE concat(table_schema, '.', table_name) LIKE ?";
     }
 
     @Override
     Optional<Form> formOf(String type, Type.Kind here, boolean sendsBase64) {
         var printed = new Form("%1$s");
         boolean isText = here == Type.Kind.TEXT;
+        if (type.startsWith("enum(")) {
+            // It is sorted by its number, but compared as text. The catalog has a question mark for a rare letter.
+            String labels = type.substring("enum(".length());
+            return new Form(
+                            "%1$s",
+                            Optional.of("field(?, " + labels)
+                                    .filter(_ -> PLAIN_LABELS.matcher(labels).matches()))
+                    .when(isText);
+        }
         return switch (type) {
             // The sum drops the zeros of a ZEROFILL.
             case "tinyint", "smallint", "mediumint", "int", "bigint", "year" ->
@@ -150,8 +161,12 @@ final class MySqlOrigin extends OriginServer {
                 here == Type.Kind.CHAR && type.equals("char")
                         ? Optional.of(new Form("%1$s", Optional.of("rtrim(?)")))
                         : printed.ofText(here);
-            // It is sorted by its number, but compared as text.
-            case "enum", "set" -> new Form("%1$s", Optional.empty()).when(isText);
+            case "set" -> new Form("%1$s", Optional.empty()).when(isText);
+            case "double" -> printed.loosely(Likeness.EQUAL).when(here == Type.Kind.DOUBLE);
+            case "bit(1)" -> new Form("%1$s + 0", Optional.empty()).when(here == Type.Kind.BOOLEAN);
+            case "json" ->
+                printed.loosely(Likeness.AS_DOCUMENTS)
+                        .when(isText || here == Type.Kind.JSONB || here == Type.Kind.JSON);
             case "decimal" -> printed.when(here.number());
             case "date" -> printed.when(here == Type.Kind.DATE);
             case "time" -> printed.when(here == Type.Kind.TIME);

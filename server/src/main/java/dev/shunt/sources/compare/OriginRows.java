@@ -10,7 +10,6 @@ import dev.shunt.sources.sink.Unreadable;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
-import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
@@ -22,6 +21,7 @@ import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -92,6 +92,11 @@ final class OriginRows {
         return target.columns().get(column).type().kind();
     }
 
+    /** MySQL also hides those that the user may not read. */
+    List<String> lackingColumns() {
+        return target.namesAt(match.lacking());
+    }
+
     void requireAllColumns() {
         var _ = target.matcher().require(match.among(), name + " at the origin");
     }
@@ -145,7 +150,7 @@ final class OriginRows {
                 texts -> {
                     count.incrementAndGet();
                     last = Arrays.asList(Arrays.copyOf(texts, quotedKey.size()));
-                    parse(texts).ifPresent(taker);
+                    parse(texts, this::rowOf).ifPresent(taker);
                 });
         return count.get() == rows;
     }
@@ -162,7 +167,7 @@ final class OriginRows {
                 target.keyColumns().stream()
                         .map(column -> ValueText.format(like.keyRow().get(column)))
                         .toList(),
-                texts -> parse(texts).ifPresent(found::add));
+                texts -> parse(texts, this::detailedRowOf).ifPresent(found::add));
         // A collation may take 'a' for 'A'.
         return found.stream().filter(row -> row.key().equals(like.key())).findFirst();
     }
@@ -171,9 +176,26 @@ final class OriginRows {
         return rowOf(values, digestOf(values), Optional.empty());
     }
 
+    Row detailedRowOf(Object[] values) {
+        Row row = rowOf(values);
+        return new Row(
+                row.key(),
+                row.keyRow(),
+                row.digest(),
+                Optional.empty(),
+                followed.stream()
+                        .collect(Collectors.toMap(column -> column, column -> digestOf(values, List.of(column)))));
+    }
+
     ByteBuffer digestOf(Object[] values) {
-        byte[] encoded = RowCodec.encode(followed.stream()
-                .map(column -> forms.containsKey(column) ? usualForm(values[column]) : values[column] == null)
+        return digestOf(values, followed);
+    }
+
+    private ByteBuffer digestOf(Object[] values, List<Integer> columns) {
+        byte[] encoded = RowCodec.encode(columns.stream()
+                .map(column -> forms.containsKey(column)
+                        ? forms.get(column).likeness().usualForm(values[column])
+                        : values[column] == null)
                 .toArray());
         return ByteBuffer.allocate(Long.BYTES)
                 .putLong(0, UUID.nameUUIDFromBytes(encoded).getLeastSignificantBits());
@@ -184,25 +206,17 @@ final class OriginRows {
                 ByteBuffer.wrap(target.delete(values).key()),
                 Arrays.asList(target.onlyKeyOf(values)),
                 digest,
-                whyUnreadable);
-    }
-
-    /** Debezium may send 1.50 as 1.5, and -0 as 0. */
-    private static Object usualForm(Object value) {
-        return switch (value) {
-            case BigDecimal number -> number.stripTrailingZeros().toString();
-            case Double number -> Double.toString(number + 0.0);
-            case Float number -> Float.toString(number + 0.0f);
-            case null, default -> value;
-        };
+                whyUnreadable,
+                Map.of());
     }
 
     /** Empty if its key is unreadable, as no row here has that. */
-    private Optional<Row> parse(String[] texts) {
+    private Optional<Row> parse(String[] texts, Function<Object[], Row> ifReadable) {
         var values = new Object[target.columns().size()];
         Optional<String> whyUnreadable = parseInto(values, texts);
         try {
-            return Optional.of(rowOf(values, whyUnreadable.isEmpty() ? digestOf(values) : UNREADABLE, whyUnreadable));
+            return Optional.of(
+                    whyUnreadable.isEmpty() ? ifReadable.apply(values) : rowOf(values, UNREADABLE, whyUnreadable));
         } catch (Unreadable _) {
             return Optional.empty();
         }

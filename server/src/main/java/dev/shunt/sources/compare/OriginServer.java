@@ -35,9 +35,18 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
      * @param text an expression, with {@code %1$s} for the column
      * @param parameter turns such a text back. Empty if rows cannot be found and ordered by it
      */
-    record Form(String text, Optional<String> parameter) {
+    record Form(String text, Optional<String> parameter, Likeness likeness) {
+        Form(String text, Optional<String> parameter) {
+            this(text, parameter, Likeness.EQUAL);
+        }
+
         Form(String text) {
             this(text, Optional.of("?"));
+        }
+
+        /** It cannot be in a key. */
+        Form loosely(Likeness alike) {
+            return new Form(text, Optional.empty(), alike);
         }
 
         Optional<Form> when(boolean holds) {

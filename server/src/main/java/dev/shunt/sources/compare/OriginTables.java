@@ -24,10 +24,17 @@ public final class OriginTables {
             SourceSpec.Login login, UnaryOperator<String> topicOf, boolean sendsBase64, String remedy) {}
 
     /**
-     * @param doubt why it may be wrong, if there is a reason. It must then be one that can be compared
+     * @param doubt why it may be wrong, if there is a reason
      * @param stop makes the halt for a message
      */
-    public record Table(TableRows rows, String topic, Optional<String> doubt, Function<String, Halt> stop) {}
+    public record Table(TableRows rows, String topic, Optional<String> doubt, Need need, Function<String, Halt> stop) {}
+
+    /** What must be comparable, or else the source stops. */
+    public enum Need {
+        NOTHING,
+        NULLS,
+        VALUES
+    }
 
     private final Connector connector;
     private final SourceSpec.Login login;
@@ -103,11 +110,23 @@ public final class OriginTables {
 
     OriginRows require(Table table, Waits waits) throws SQLException, InterruptedException {
         Optional<OriginRows> found = find(table, waits.server());
-        if (found.isEmpty()) {
+        if (found.filter(rows -> rows.lackingColumns().isEmpty()).isEmpty()) {
             // The stream may tell better what has become of it.
             waits.awaitStream();
             found = find(table, waits.server());
         }
+        found.filter(rows ->
+                        table.need == Need.NOTHING && !rows.lackingColumns().isEmpty())
+                .ifPresent(rows -> {
+                    throw Halt.stopped(
+                            ("%1$s shows no column %2$s of %3$s to %4$s; grant that user SELECT on it, or if it was renamed,"
+                                            + " declare columns.%3$s.%2$s = [\"NAME\", \"%2$s\"]")
+                                    .formatted(
+                                            login.url(),
+                                            rows.lackingColumns().getFirst(),
+                                            table.rows.target().name(),
+                                            login.user()));
+                });
         return found.orElseThrow(() -> Halt.stopped(
                 "%s shows no table %s to %s; unless it was dropped or renamed, grant that user SELECT on it"
                         .formatted(login.url(), nameIn(connector, table.topic), login.user())));
@@ -116,13 +135,16 @@ public final class OriginTables {
     /** It halts the source at a difference. False if it could not tell this time. */
     boolean compare(Table table, OriginRows there, Waits waits) throws SQLException, InterruptedException {
         TableRows here = table.rows;
-        table.doubt.ifPresent(doubt -> {
+        if (table.need != Need.NOTHING) {
             there.requireAllColumns();
-            if (!there.isComparable()) {
-                throw table.stop.apply("%s, and the type of its key keeps it from being compared with the origin; %s"
-                        .formatted(doubt, connector.remedy));
-            }
-        });
+            there.describeUncompared()
+                    .filter(_ -> table.need == Need.VALUES || !there.isComparable())
+                    .ifPresent(blind -> {
+                        throw table.stop.apply(
+                                "%s, and the types of %s keep that from being compared with the origin; %s"
+                                        .formatted(table.doubt.orElseThrow(), blind, connector.remedy));
+                    });
+        }
         if (!there.isComparable()) {
             return true;
         }

@@ -15,7 +15,8 @@ public final class PostgresCatalog implements AutoCloseable {
             SELECT %s, (SELECT t.xmin FROM pg_type t WHERE t.oid = e.reltype) || ' ' || s.xmin,
                 (SELECT coalesce(md5(string_agg(i.xmin::text, ' ' ORDER BY indexrelid)), '') FROM pg_index i
                     JOIN pg_class c ON c.oid = indexrelid
-                    WHERE indrelid = %s AND indisunique AND NOT indisprimary AND NOT i.xmin = c.xmin)
+                    WHERE indrelid = %s AND indisunique AND NOT indisprimary AND NOT i.xmin = c.xmin),
+                md5(concat_ws(' ', e.relowner, nspowner, nspacl))
             FROM pg_class e JOIN pg_namespace s ON s.oid = e.relnamespace WHERE nspname = ? AND e.relname = ?""".formatted(CatalogFacts.QUERY, CatalogFacts.TREE);
 
     /**
@@ -23,8 +24,9 @@ public final class PostgresCatalog implements AutoCloseable {
      *
      * @param names of the table's row type and its schema, which a renaming writes, but so does a new owner or a grant on the schema
      * @param identities of its unique indexes, unless that created them. One writes an index that makes it the replica identity
+     * @param rights a digest of the owners and of the grants on the schema
      */
-    public record Stamps(String names, String identities) {}
+    public record Stamps(String names, String identities, String rights) {}
 
     public record Reading(TableFacts facts, Stamps stamps) {}
 
@@ -50,7 +52,7 @@ public final class PostgresCatalog implements AutoCloseable {
                 server.query(
                         QUERY,
                         names.get(topic),
-                        row -> found.add(new Reading(CatalogFacts.parse(row[0]), new Stamps(row[1], row[2]))));
+                        row -> found.add(new Reading(CatalogFacts.parse(row[0]), new Stamps(row[1], row[2], row[3]))));
             }
         } catch (SQLException e) {
             throw OriginServer.haltFor(connector.login(), e);

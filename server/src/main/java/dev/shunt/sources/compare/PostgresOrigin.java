@@ -84,7 +84,20 @@ final class PostgresOrigin extends OriginServer {
             case "character" -> printed.when(isText || here == Type.Kind.CHAR);
             case "boolean" -> printed.when(here == Type.Kind.BOOLEAN);
             case "numeric" -> new Form(anyTextOf("trim_scale(%1$s)")).when(here.number());
-            case "real" -> printed.when(here == Type.Kind.REAL);
+            case "real" ->
+                printed.when(here == Type.Kind.REAL)
+                        .or(() -> printed.loosely(Likeness.AS_REALS).when(here == Type.Kind.DOUBLE));
+            case "inet",
+                    "cidr",
+                    "macaddr",
+                    "macaddr8",
+                    "citext",
+                    "ltree",
+                    "xml",
+                    "int4range",
+                    "int8range",
+                    "numrange" -> printed.when(isText);
+            case "interval" -> printed.loosely(Likeness.EQUAL).when(here == Type.Kind.INTERVAL);
             case "double precision" -> printed.when(here == Type.Kind.DOUBLE);
             case "date" -> printed.when(here == Type.Kind.DATE);
             case "time without time zone" -> printed.when(here == Type.Kind.TIME);
@@ -100,9 +113,15 @@ final class PostgresOrigin extends OriginServer {
                     "boolean[]",
                     "uuid[]",
                     "real[]",
-                    "double precision[]" ->
+                    "double precision[]",
+                    "numeric[]",
+                    "date[]",
+                    "timestamp without time zone[]",
+                    "timestamp with time zone[]",
+                    "inet[]" ->
                 printed.when(here.isArray()
                         && formOf(type.replace("[]", ""), here.element(), sendsBase64)
+                                .filter(form -> form.likeness() == Likeness.EQUAL)
                                 .isPresent());
             default -> Optional.empty();
         };

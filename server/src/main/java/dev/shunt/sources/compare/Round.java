@@ -108,21 +108,34 @@ final class Round {
                         .map(suspect -> suspect.keyRow().toArray())
                         .toList(),
                 values -> {
-                    Row row = origin.rowOf(values);
+                    Row row = origin.detailedRowOf(values);
                     here.put(row.key(), row);
                 });
         return there.keySet().stream()
                 .filter(suspect -> isLeftAlone(suspect, watch))
                 .map(suspect ->
                         new Difference(suspect, Optional.ofNullable(here.get(suspect.key())), there.get(suspect)))
-                .filter(pair -> differ(pair.here, pair.there))
+                .filter(pair -> differsWhereUntouched(pair, watch))
                 .toList();
     }
 
     /** The watch is asked last, as it hears of a change that mends a stale row before that commits. */
     private boolean isLeftAlone(Row suspect, KeyWatch watch) {
         return !landed.stale().mayHold(landed.target().delete(suspect.keyRow().toArray()))
-                && watch.isUntouched(suspect.key());
+                && (watch.isUntouched(suspect.key())
+                        || !watch.untouchedColumnsOf(suspect.key()).isEmpty());
+    }
+
+    /** A change that leaves out a large value does not mend it. */
+    private static boolean differsWhereUntouched(Difference pair, KeyWatch watch) {
+        if (watch.isUntouched(pair.suspect.key())) {
+            return differ(pair.here, pair.there);
+        }
+        Map<Integer, ByteBuffer> here = pair.here.map(Row::columns).orElse(Map.of());
+        Map<Integer, ByteBuffer> there = pair.there.map(Row::columns).orElse(Map.of());
+        return watch.untouchedColumnsOf(pair.suspect.key()).stream()
+                .filter(column -> here.containsKey(column) && there.containsKey(column))
+                .anyMatch(column -> !here.get(column).equals(there.get(column)));
     }
 
     private static boolean differ(Optional<Row> here, Optional<Row> there) {
@@ -161,6 +174,7 @@ final class Round {
                         ByteBuffer.wrap(key),
                         Arrays.asList(RowCodec.decode(Arrays.copyOfRange(bytes, Long.BYTES, bytes.length))),
                         ByteBuffer.wrap(Arrays.copyOf(bytes, Long.BYTES)),
-                        Optional.empty()));
+                        Optional.empty(),
+                        Map.of()));
     }
 }

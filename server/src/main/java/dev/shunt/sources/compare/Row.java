@@ -2,6 +2,7 @@ package dev.shunt.sources.compare;
 
 import java.nio.ByteBuffer;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -9,5 +10,11 @@ import java.util.Optional;
  *
  * @param keyRow as wide as the table, with only the key filled in
  * @param digest of the compared columns. No row here has that of an unreadable one
+ * @param columns a digest of each, if it was looked up by its key and is readable
  */
-record Row(ByteBuffer key, List<Object> keyRow, ByteBuffer digest, Optional<String> whyUnreadable) {}
+record Row(
+        ByteBuffer key,
+        List<Object> keyRow,
+        ByteBuffer digest,
+        Optional<String> whyUnreadable,
+        Map<Integer, ByteBuffer> columns) {}

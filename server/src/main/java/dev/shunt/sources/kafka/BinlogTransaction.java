@@ -26,6 +26,9 @@ final class BinlogTransaction {
     /** Those that it changes in a way that Debezium passes over, each with a description. */
     final Map<String, String> unreadable = new TreeMap<>();
 
+    /** Those that a write which was logged as a statement may have changed. */
+    final Set<String> joined = new TreeSet<>();
+
     private final String prefix;
     private final Collection<String> topics;
     private final Map<String, String> topicsById = new HashMap<>();
@@ -86,12 +89,14 @@ final class BinlogTransaction {
                 isUncounted = true;
             } else if (statement.writesTo(name, current)) {
                 unreadable.put(topic, "a write was logged as a statement, under another binlog_format than ROW");
+            } else if (statement.mayWriteTo(name, current)) {
+                joined.add(topic);
             }
         }
     }
 
     boolean concernsTheSource() {
-        return !written.isEmpty() || !unreadable.isEmpty() || redefinesATable;
+        return !written.isEmpty() || !unreadable.isEmpty() || !joined.isEmpty() || redefinesATable;
     }
 
     boolean endsBefore(BinlogPlace place) {

@@ -174,6 +174,9 @@ final class BinlogWatch implements AutoCloseable {
     private Optional<String> judge(BinlogTransaction transaction, BinlogCursor at) {
         transaction.unreadable.forEach((topic, how) ->
                 lose(topic, "%s, at %s, and Debezium passes over that".formatted(how, transaction.start)));
+        transaction.joined.forEach(topic -> tables.get(topic)
+                .doubt(new Doubt.OfTheStream(
+                        "a write that names its table was logged as a statement, at " + transaction.start, false)));
         dueDdl = Optional.of(transaction.start).filter(_ -> transaction.redefinesATable());
         if (awaitsDdl()) {
             return Optional.of("it waits for the origin's DDL at %s, in %s".formatted(transaction.start, prefix));

@@ -1,6 +1,6 @@
 package dev.shunt.sources.kafka;
 
-/** Why a table must be compared with its origin before more of it lands. Each kind demands more than the one before it. */
+/** Why a table must be compared with its origin before more of it lands.  */
 sealed interface Doubt {
     /** All its rows are new, as after a snapshot. */
     record OfACopy() implements Doubt {}
@@ -8,14 +8,19 @@ sealed interface Doubt {
     /** NULL was taken for a column that older records lack. */
     record OfNulls(String why) implements Doubt {}
 
-    /** Changes may have been lost, at any time up to now. */
-    record OfTheStream(String why) implements Doubt {}
+    /**
+     * Changes may have been lost, at any time up to now.
+     *
+     * @param isExplained whether harmless DDL is known to have left the trace. What cannot be compared then passes
+     */
+    record OfTheStream(String why, boolean isExplained) implements Doubt {}
 
+    /** The one that demands more. */
     default Doubt and(Doubt other) {
         return switch (this) {
             case OfACopy _ -> other;
-            case OfNulls _ -> other instanceof OfTheStream ? other : this;
-            case OfTheStream _ -> this;
+            case OfNulls _ -> other instanceof OfTheStream lost && !lost.isExplained ? other : this;
+            case OfTheStream known -> known.isExplained && other instanceof OfTheStream ? other : this;
         };
     }
 }

@@ -18,15 +18,20 @@ import org.apache.kafka.common.record.internal.RecordBatch;
  */
 final class Holes {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final Duration ASK_EVERY = Duration.ofMillis(500);
 
     /** From the first hole to the offset below which the later records lie. */
     private record Stretch(long from, long to) {}
 
+    private final TopicAdmin admin;
     private final BatchFetcher fetcher;
     private final Consumer<?, ?> consumer;
     private final Map<TopicPartition, Stretch> open = new HashMap<>();
+    private final Map<String, TopicAdmin.Cleanup> cleanups = new HashMap<>();
+    private long askedAt = System.nanoTime();
 
-    Holes(BatchFetcher fetcher, Consumer<?, ?> consumer) {
+    Holes(BatchFetcher fetcher, Consumer<?, ?> consumer, TopicAdmin admin) {
+        this.admin = admin;
         this.fetcher = fetcher;
         this.consumer = consumer;
     }
@@ -40,9 +45,13 @@ final class Holes {
             long from,
             long to,
             List<ConsumerRecord<byte[], byte[]>> records,
-            TopicAdmin.Cleanup cleanup,
+            TopicAdmin.Cleanup atStart,
             long currentAtMillis) {
-        if (!cleanup.compacts() || records.size() >= to - from) {
+        if (records.size() >= to - from) {
+            return;
+        }
+        TopicAdmin.Cleanup cleanup = atStart.compacts() ? atStart : recentCleanupOf(partition.topic());
+        if (!cleanup.compacts()) {
             return;
         }
         int whole = 0;
@@ -83,6 +92,15 @@ final class Holes {
 
     boolean areOpenIn(String topic) {
         return open.keySet().stream().anyMatch(partition -> partition.topic().equals(topic));
+    }
+
+    /** Compaction may be turned on during a run. Each of Kafka's transactions leaves a hole, so not every one may cost a request. */
+    private TopicAdmin.Cleanup recentCleanupOf(String topic) {
+        if (System.nanoTime() - askedAt > ASK_EVERY.toNanos()) {
+            cleanups.clear();
+            askedAt = System.nanoTime();
+        }
+        return cleanups.computeIfAbsent(topic, admin::cleanupOf);
     }
 
     /** Markers and aborted records leave holes too, and only the batches tell those apart. */

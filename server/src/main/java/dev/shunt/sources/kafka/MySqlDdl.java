@@ -49,7 +49,9 @@ final class MySqlDdl {
     private static final String NAMED = " (?:(\\S+) \\. )?(\\S+)";
     private static final Pattern ALTERED_TABLE = Pattern.compile("^ALTER(?: ONLINE)? TABLE" + NAMED);
     private static final Pattern TRUNCATED_TABLE = Pattern.compile("^TRUNCATE(?: TABLE\\b)?+" + NAMED);
-    /** Of a write to several tables, the first may only be read. */
+    private static final Pattern JOINING_WRITE = Pattern.compile("(WITH .* )?(UPDATE|DELETE) .*");
+    private static final Pattern JOINED_TABLE =
+            Pattern.compile("(?:UPDATE|LOW_PRIORITY|IGNORE|FROM|USING|JOIN|,|\\()(?=" + NAMED + ")");
     private static final List<Pattern> WRITTEN_TABLE = Stream.of(
                     "^(?:INSERT|REPLACE)%s(?: INTO)?+%s",
                     "^UPDATE%s%s(?: AS)?(?: \\S+)? SET ", "^DELETE%s FROM%s", "^LOAD DATA .*?%s INTO TABLE%s")
@@ -128,6 +130,11 @@ final class MySqlDdl {
     /** Whether it is no DDL, but surely a write to this table. The parameters are as for {@link #redefines}. */
     boolean writesTo(String table, String current) {
         return WRITTEN_TABLE.stream().anyMatch(form -> names(form, table, current));
+    }
+
+    /** Whether it is an update or a deletion that names this table, perhaps only to read it. */
+    boolean mayWriteTo(String table, String current) {
+        return JOINING_WRITE.matcher(text).matches() && names(JOINED_TABLE, table, current);
     }
 
     boolean truncates(String table, String current) {

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 
 /**
  * How far a Kafka source has got. It is kept by {@link Target#id}, so a new table or topic is read from its beginning.
@@ -27,6 +28,8 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
      * @param landed for the partitions in which some offsets beyond {@code next} have landed too, all that have, as in {@link OffsetSet}
      * @param hasOtherKeys see {@link RecordDecoder#hasOtherKeys}
      * @param marks by partition, if the source follows Debezium's origin
+     * @param lastRecords by partition, if it does not
+     * @param moves see {@link KeyMoves}
      */
     record Topic(
             String name,
@@ -36,8 +39,12 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
             long begunAtMillis,
             Optional<Map<Integer, List<Long>>> landed,
             Optional<Boolean> hasOtherKeys,
-            Optional<Map<Integer, Repeats.Mark>> marks) {
+            Optional<Map<Integer, Repeats.Mark>> marks,
+            @Since(5) Optional<Map<Integer, LastRecords.Fingerprint>> lastRecords,
+            @Since(5) Optional<Set<Long>> moves) {
         Topic {
+            lastRecords = Objects.requireNonNullElse(lastRecords, Optional.empty());
+            moves = Objects.requireNonNullElse(moves, Optional.empty());
             leaderEpochs = Objects.requireNonNullElse(leaderEpochs, Map.of());
             landed = Objects.requireNonNullElse(landed, Optional.empty());
             hasOtherKeys = Objects.requireNonNullElse(hasOtherKeys, Optional.empty());
@@ -56,6 +63,8 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
                     Map.of(),
                     Map.of(),
                     System.currentTimeMillis(),
+                    Optional.empty(),
+                    Optional.empty(),
                     Optional.empty(),
                     Optional.empty(),
                     Optional.empty());

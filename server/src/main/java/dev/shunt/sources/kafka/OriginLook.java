@@ -4,6 +4,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.compare.Binlog;
 import dev.shunt.sources.compare.Comparison;
 import dev.shunt.sources.compare.OriginTables;
+import dev.shunt.sources.compare.OriginTables.Need;
 import dev.shunt.sources.compare.Pace;
 import dev.shunt.sources.compare.PostgresCatalog;
 import dev.shunt.sources.compare.StreamProgress;
@@ -56,7 +57,7 @@ final class OriginLook implements AutoCloseable {
             landedTables(known).check();
             if (known.login().namesPostgres()) {
                 stamps = Optional.of(new StampWatch(new PostgresCatalog(known), tables, start.stamps));
-                stamps.orElseThrow().look();
+                stamps.orElseThrow().learnFacts();
             } else {
                 boolean isReadAgain = tables.stream().anyMatch(OriginTable::isReadAgain);
                 binlog = Optional.of(new BinlogWatch(
@@ -151,23 +152,25 @@ final class OriginLook implements AutoCloseable {
         return new OriginTables(
                 known,
                 tables.stream()
-                        .map(table -> lastingly(sink.landedRows(table.target(), false), Optional.empty()))
+                        .map(table -> lastingly(sink.landedRows(table.target(), false), Optional.empty(), Need.NOTHING))
                         .toList());
     }
 
     /** A copy has not landed, and is tried again: a new snapshot or another definition may mend it. */
     private OriginTables.Table describe(TableRows table, Doubt doubt) {
         return switch (doubt) {
-            case Doubt.OfACopy _ -> new OriginTables.Table(table, topicOf(table), Optional.empty(), Halt::stopped);
+            case Doubt.OfACopy _ ->
+                new OriginTables.Table(table, topicOf(table), Optional.empty(), Need.NOTHING, Halt::stopped);
             case Doubt.OfNulls(String why) ->
-                new OriginTables.Table(table, topicOf(table), Optional.of(why), Halt::stopped);
-            case Doubt.OfTheStream(String why) -> lastingly(table, Optional.of(why));
+                new OriginTables.Table(table, topicOf(table), Optional.of(why), Need.NULLS, Halt::stopped);
+            case Doubt.OfTheStream(String why, boolean isExplained) ->
+                lastingly(table, Optional.of(why), isExplained ? Need.NOTHING : Need.VALUES);
         };
     }
 
-    private OriginTables.Table lastingly(TableRows table, Optional<String> doubt) {
+    private OriginTables.Table lastingly(TableRows table, Optional<String> doubt, Need need) {
         String topic = topicOf(table);
-        return new OriginTables.Table(table, topic, doubt, why -> Halt.untilReset(List.of(topic), why));
+        return new OriginTables.Table(table, topic, doubt, need, why -> Halt.untilReset(List.of(topic), why));
     }
 
     private String topicOf(TableRows table) {

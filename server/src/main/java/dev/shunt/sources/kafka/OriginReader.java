@@ -93,7 +93,7 @@ final class OriginReader {
         overlap = new SnapshotOverlap(sink);
         liveness = new Liveness(
                 connector, isPostgres, clients.admin(), sink.record().currentAtMillis());
-        var holes = new Holes(clients.fetcher(), clients.consumer());
+        var holes = new Holes(clients.fetcher(), clients.consumer(), clients.admin());
         topics.forEach((name, topic) -> {
             Target target = sink.target(name);
             Optional<Offsets.Topic> position = committed.of(target, topic);

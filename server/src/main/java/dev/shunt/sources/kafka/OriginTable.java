@@ -73,7 +73,7 @@ final class OriginTable {
         topic = isReadAgain ? new TopicLanes(start, Long.MAX_VALUE) : new TopicLanes(start);
         absent = new AbsentFields(target, start.name(), isReadAgain, true);
         var decoder = new RecordDecoder(spec, target, absent, false);
-        writer = new RowWriter(sink, target, decoder, holes, topic::rowIds);
+        writer = new RowWriter(sink, target, decoder, holes, topic::rowIds, Optional.empty());
         changes = new TableChanges(topic, decoder, !target.hasRowId(), holes, this::stage, this::spoil);
     }
 

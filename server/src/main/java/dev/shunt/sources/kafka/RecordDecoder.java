@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /** Reads one topic's records. Debezium's must have the table's key, and so must plain JSON's if a tombstone is to name a row. */
@@ -141,10 +142,7 @@ final class RecordDecoder {
             if (Placeholders.isOne(field.payload())) {
                 unchanged.add(column);
                 continue;
-            } else if (field.payload().isNull()
-                    && mayBeLeftOut.test(match.field(column))
-                    && (target.has(column, TableFacts.Trait.NULL_IF_UNCHANGED)
-                            || Placeholders.isNullFor(field.schema()))) {
+            } else if (isDoubtfulNull(column, field) && mayBeLeftOut.test(match.field(column))) {
                 nullOrUnchanged.add(column);
             }
             if (mayHaveLostValues) {
@@ -153,6 +151,20 @@ final class RecordDecoder {
             row[column] = fields.decode(column, field.payload(), field.schema());
         }
         return new Effect.Upsert(row, unchanged, nullOrUnchanged);
+    }
+
+    /** The columns for which this row has a null that Debezium also sends for a value which it does not know. */
+    List<Integer> doubtfulNullsIn(Document row) {
+        Match match = target.matcher().find(AbsentFields.fieldsOf(row.payload()));
+        return IntStream.range(0, target.columns().size())
+                .filter(column -> match.field(column) != null && isDoubtfulNull(column, row.part(match.field(column))))
+                .boxed()
+                .toList();
+    }
+
+    private boolean isDoubtfulNull(int column, Document field) {
+        return field.payload().isNull()
+                && (target.has(column, TableFacts.Trait.NULL_IF_UNCHANGED) || Placeholders.isNullFor(field.schema()));
     }
 
     private Object[] deletedBy(byte[] key, JsonNode rowSchema) {
@@ -194,7 +206,7 @@ final class RecordDecoder {
      * A key is an object of just the key's columns. If there is only one, it may also be its value, as JSON or bare text. Empty if
      * it is neither. One that has no schema is read by the row's.
      */
-    private Optional<Object[]> keyOf(byte[] key, JsonNode rowSchema) {
+    Optional<Object[]> keyOf(byte[] key, JsonNode rowSchema) {
         if (key == null) {
             return Optional.empty();
         }

@@ -35,12 +35,21 @@ final class RowWriter {
     private final RecordDecoder decoder;
     private final Holes holes;
     private final Supplier<RowIds> rowIds;
+    /** Empty if the changes come in the origin's order. */
+    private final Optional<KeyMoves> moves;
     /** Where the source stood, if the table has rows from an earlier release. */
     private final Optional<Offsets> inheritedAt;
 
     private Optional<Departed> departed = Optional.empty();
 
-    RowWriter(Sink sink, Target target, RecordDecoder decoder, Holes holes, Supplier<RowIds> rowIds) {
+    RowWriter(
+            Sink sink,
+            Target target,
+            RecordDecoder decoder,
+            Holes holes,
+            Supplier<RowIds> rowIds,
+            Optional<KeyMoves> moves) {
+        this.moves = moves;
         this.sink = sink;
         this.target = target;
         this.decoder = decoder;
@@ -102,6 +111,7 @@ final class RowWriter {
                 if (value.payload().isObject() && leavesKey(record)) {
                     departed = Optional.of(new Departed(
                             rowIfFollowed(record, delete.key()), value.payload().path("before"), placeInLog(value)));
+                    moves.ifPresent(unordered -> judgeDeparture(record, value, unordered));
                 }
                 sink.add(target.delete(delete.key()));
             }
@@ -111,18 +121,15 @@ final class RowWriter {
 
     /** {@code old} supplies what the record leaves out. */
     void write(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, Object[] old) {
+        boolean wasAwaited = changesKey(record)
+                && moves.filter(unordered -> unordered.arrive(upsert.row())).isPresent();
         for (int column : upsert.nullOrUnchanged()) {
-            if (changesKey(record) && departed.isEmpty() && followsOnlyTopics()) {
-                throw movedOutOfOrder(record, column);
-            } else if (mayHaveKept(record, upsert, column)) {
-                throw gap(
-                        record,
-                        "Debezium sends null for a value such as %s whether it is NULL or unchanged"
-                                .formatted(target.columnNames().get(column)));
+            if (mayHaveKept(record, upsert, column, wasAwaited)) {
+                throw nullOrUnchanged(record, column);
             }
         }
         upsert.unchanged().forEach(column -> upsert.row()[column] = old[column]);
-        sink.add(target.upsert(upsert.row()));
+        sink.add(target.upsert(upsert.row()), changesKey(record) ? List.of() : upsert.unchanged());
     }
 
     /** The row that an unreadable record was for, with only its key filled in. */
@@ -148,25 +155,54 @@ final class RowWriter {
                 .formatted(placeOf(record), why));
     }
 
-    private boolean followsOnlyTopics() {
-        return sink.record().spec().kafka().orElseThrow().followsOnlyTopics();
+    private Halt nullOrUnchanged(ConsumerRecord<?, ?> record, int column) {
+        return gap(
+                record,
+                "Debezium sends null for a value such as %s whether it is NULL or unchanged"
+                        .formatted(target.columnNames().get(column)));
     }
 
-    /** No replica identity helps here, as only the deletion has the old row. */
-    private Halt movedOutOfOrder(ConsumerRecord<?, ?> creation, int column) {
-        return Halt.stopped(("the record at %s gives a row another key, and has null for %s, which Debezium sends"
-                        + " whether it is NULL or unchanged. Only the old key's deletion tells which, and that may be in"
-                        + " another partition; declare the source's connector in place of follows = \"topic\", and run"
-                        + " shunt reset-source")
-                .formatted(placeOf(creation), target.columnNames().get(column)));
+    /** For a deletion whose creation may have been read already, or may be read only in a later run. */
+    private void judgeDeparture(ConsumerRecord<byte[], byte[]> deletion, Document value, KeyMoves unordered) {
+        Optional<Object[]> old = departed.orElseThrow().row;
+        for (int column : decoder.doubtfulNullsIn(value.part("before"))) {
+            if (old.filter(row -> row[column] == null).isEmpty()) {
+                // If the header is unreadable, so is the creation's, and no null in that is believed.
+                Optional<Object[]> key = keyIn(deletion, NEW_KEY);
+                Optional<Object[]> moved = key.flatMap(known -> sink.latestRow(target, known));
+                if (moved.isEmpty()) {
+                    key.ifPresent(unordered::await);
+                } else if (old.isPresent() && moved.get()[column] == null) {
+                    throw nullOrUnchanged(deletion, column);
+                }
+            }
+        }
+    }
+
+    private Optional<Object[]> keyIn(ConsumerRecord<byte[], byte[]> record, String header) {
+        try {
+            return decoder.keyOf(
+                    record.headers().lastHeader(header).value(),
+                    decoder.parse(record.value()).part("after").schema());
+        } catch (Unreadable _) {
+            return Optional.empty();
+        }
     }
 
     /** Whether the row may have had a value there that Debezium did not know. */
-    private boolean mayHaveKept(ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, int column) {
+    private boolean mayHaveKept(
+            ConsumerRecord<byte[], byte[]> record, Effect.Upsert upsert, int column, boolean wasAwaited) {
         if (!changesKey(record)) {
             return sink.latestRow(target, upsert.row())
                     .filter(row -> row[column] != null)
                     .isPresent();
+        } else if (departed.isEmpty() && moves.isPresent()) {
+            return wasAwaited
+                    || keyIn(record, OLD_KEY)
+                            .map(key -> sink.latestRow(target, key)
+                                    .filter(row -> row[column] != null)
+                                    .isPresent())
+                            .orElse(true);
         }
         return departed.filter(
                         old -> old.row.filter(row -> row[column] == null).isPresent() || hasValue(old.sent, column))

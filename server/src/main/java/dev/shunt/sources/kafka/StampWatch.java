@@ -28,6 +28,13 @@ final class StampWatch implements AutoCloseable {
         return seen;
     }
 
+    /** For the start of a run, when nothing has been taken that a doubt could hold back. */
+    void learnFacts() {
+        for (OriginTable table : tables) {
+            catalog.read(table.topic().name()).ifPresent(now -> table.target().learn(now.facts()));
+        }
+    }
+
     /** It covers all that the origin has committed by now, and gives the tables their {@link TableFacts}. */
     void look() {
         var next = new TreeMap<String, Stamps>();
@@ -57,9 +64,14 @@ final class StampWatch implements AutoCloseable {
     private static void compare(OriginTable table, Stamps was, Stamps now) {
         String name = table.target().name();
         if (!was.names().equals(now.names())) {
-            table.doubt(new Doubt.OfTheStream(name + " lacks changes if it had another name or schema for a while"));
+            table.doubt(new Doubt.OfTheStream(
+                    name + " lacks changes if it had another name or schema for a while",
+                    !was.rights().equals(now.rights())));
         } else if (!was.identities().equals(now.identities())) {
-            table.doubt(new Doubt.OfTheStream(name + " has wrong keys if it had another replica identity for a while"));
+            // Building an index concurrently leaves this trace too, and a wrong key shows whatever the other columns
+            // are.
+            table.doubt(new Doubt.OfTheStream(
+                    name + " has wrong keys if it had another replica identity for a while", true));
         }
     }
 

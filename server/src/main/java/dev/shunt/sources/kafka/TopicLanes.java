@@ -107,6 +107,15 @@ final class TopicLanes {
             next.put(next.size(), place.offset());
         }
         return new Offsets.Topic(
-                name(), id, next, epochs, start.begunAtMillis(), Optional.empty(), Optional.empty(), marks);
+                name(),
+                id,
+                next,
+                epochs,
+                start.begunAtMillis(),
+                Optional.empty(),
+                Optional.empty(),
+                marks,
+                Optional.empty(),
+                Optional.empty());
     }
 }

@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -31,6 +32,8 @@ final class TopicProgress {
     private final Map<Integer, Aim> aims = new HashMap<>();
 
     private final Holes holes;
+    private final LastRecords last;
+    private final KeyMoves moves;
     private Optional<Replay> replay = Optional.empty();
 
     private record Aim(OffsetSet landed, OffsetSet wanted) {}
@@ -51,7 +54,9 @@ final class TopicProgress {
                 target, start.name(), start.next().values().stream().allMatch(offset -> offset == 0));
         decoder = new RecordDecoder(spec, target, absent, start.hasOtherKeys().orElse(false));
         var rowIds = new RowIds(start.name(), start.id());
-        writer = new RowWriter(sink, target, decoder, holes, () -> rowIds);
+        last = new LastRecords(start.name(), start.lastRecords().orElse(Map.of()));
+        moves = new KeyMoves(target, start.moves().orElse(Set.of()));
+        writer = new RowWriter(sink, target, decoder, holes, () -> rowIds, Optional.of(moves));
         next = new TreeMap<>(start.next());
         leaderEpochs = new TreeMap<>(start.leaderEpochs());
         withGaps = new TreeMap<>(start.landed().orElse(Map.of()));
@@ -70,7 +75,9 @@ final class TopicProgress {
                 start.begunAtMillis(),
                 hasGaps() ? Optional.of(new TreeMap<>(withGaps)) : Optional.empty(),
                 Optional.of(true).filter(_ -> decoder.hasOtherKeys()),
-                Optional.empty());
+                Optional.empty(),
+                Optional.of(last.fingerprints()).filter(known -> !known.isEmpty()),
+                Optional.of(moves.hashes()).filter(known -> !known.isEmpty()));
     }
 
     /** See {@link Replay#Replay}. */
@@ -99,6 +106,10 @@ final class TopicProgress {
 
     boolean wasReadToItsEnd() {
         return start.begunAtMillis() <= sink.currentAtMillis();
+    }
+
+    LastRecords lastRecords() {
+        return last;
     }
 
     boolean isUnread() {
@@ -168,6 +179,7 @@ final class TopicProgress {
             });
         }
         next.put(record.partition(), record.offset() + 1);
+        last.note(record);
     }
 
     /** Passes over offsets that have no record. They held the markers of Kafka's transactions, or aborted or compacted records. */

@@ -35,7 +35,10 @@ final class TopicReader {
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
     private static final Duration TICK = Duration.ofSeconds(1);
+    /** No broker is stopped, restored and started in less. */
+    private static final Duration LONG_SILENCE = Duration.ofSeconds(3);
 
+    private final SourceSpec.Kafka spec;
     private final Consumer<byte[], byte[]> consumer;
     private final TopicAdmin admin;
     private final Sink sink;
@@ -49,15 +52,18 @@ final class TopicReader {
     private boolean replaying;
     private Optional<Scout> scout = Optional.empty();
     private boolean readingCut;
+    /** When the brokers last answered. Empty before they first have. */
+    private Optional<Long> heardAt = Optional.empty();
 
     TopicReader(SourceSpec.Kafka spec, Clients clients, Sink sink, TopicFills fills) {
+        this.spec = spec;
         this.sink = sink;
         this.fills = fills;
         admin = clients.admin();
         consumer = clients.consumer();
         fetcher = clients.fetcher();
         watch = new TransactionWatch(fetcher);
-        holes = new Holes(fetcher, consumer);
+        holes = new Holes(fetcher, consumer, admin);
         committed = sink.record().positionAs(Offsets.class).orElse(Offsets.NONE);
         sink.record()
                 .spec()
@@ -231,6 +237,20 @@ final class TopicReader {
 
     private void requireSameTopics() {
         topics.forEach((name, topic) -> admin.require(name, topic.offsets().id()));
+        if (heardAt.filter(last -> System.nanoTime() - last < LONG_SILENCE.toNanos())
+                .isEmpty()) {
+            requireSameRecords();
+        }
+        heardAt = Optional.of(System.nanoTime());
+    }
+
+    private void requireSameRecords() {
+        Consumer<byte[], byte[]> other = Consumers.open(spec, sink.name() + "-check");
+        try {
+            topics.values().forEach(topic -> topic.lastRecords().requireSame(other));
+        } finally {
+            Clients.close(other);
+        }
     }
 
     private void poll() {

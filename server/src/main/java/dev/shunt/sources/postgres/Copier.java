@@ -25,12 +25,11 @@ import org.postgresql.replication.ReplicationSlotInfo;
  * Copies tables from a snapshot whose place in the server's log is known. The stream then skips, for each
  * table, just the transactions that its own copy holds.
  *
- * <p>A first copy into empty tables is committed as the rows come, and a table that is finished is kept through a crash. If
- * any has rows or was followed before, the whole copy is left in one open transaction, which the stream commits once it has
- * brought the other tables to the same place. So readers see the old rows and then the new, and never a part.
+ * <p>The whole copy is left in one open transaction, which the stream commits once it has brought the other tables to the same place.
+ * So readers see the old rows and then the new, and never a part.
  */
 final class Copier {
-    private static final int ROWS_BETWEEN_REPORTS = 50_000;
+    private static final int ROWS_BETWEEN_REPORTS = 10_000;
 
     private final Server server;
     private final Sink sink;
@@ -45,7 +44,7 @@ final class Copier {
         this.position = position;
     }
 
-    /** Gives the position after the copy, which is not committed yet if it {@link #replaces}. */
+    /** Gives the position after the copy, which is not committed yet. */
     Position copyUnfinished(List<Origin> origins) throws SQLException {
         List<Origin> unfinished = origins.stream()
                 .filter(origin -> position.copyOf(origin.target()).lsn().isEmpty())
@@ -70,9 +69,6 @@ final class Copier {
                 }
                 copy(origin, connection, lsn);
                 position = position.with(origin.target(), Copy.of(origin, lsn, coverages.get(origin)));
-                if (!replaces) {
-                    sink.commit(position);
-                }
             }
         }
         reconnectIfDropped();
@@ -84,10 +80,6 @@ final class Copier {
             // Another server may have taken the address meanwhile.
             position = position.on(Timeline.continuing(position, server));
         }
-    }
-
-    boolean replaces() {
-        return replaces;
     }
 
     /** Only making a slot gives a snapshot together with its exact place. This slot goes with its connection. */
@@ -160,14 +152,7 @@ final class Copier {
                     rejected.add(target, () -> layout.key(tuple), layout.blame(tuple, new BitSet()));
                 }
             }
-            if (!replaces) {
-                sink.endTransaction();
-            }
-            boolean due = sink.isDue();
-            if (due) {
-                sink.commit(position);
-            }
-            if (due || count % ROWS_BETWEEN_REPORTS == 0) {
+            if (count % ROWS_BETWEEN_REPORTS == 0) {
                 sink.report(
                         State.COPYING,
                         String.format(Locale.ROOT, "%,d rows of %s", count, target.name()),

@@ -57,6 +57,7 @@ public final class KeptSlots {
                                 : Map.of(),
                         position.timeline(),
                         position.last(),
-                        position.places()));
+                        position.places(),
+                        position.byteaOutput()));
     }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.sources.sink.Target;
+import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -18,6 +19,7 @@ import java.util.concurrent.ThreadLocalRandom;
  * @param timeline the history that the places belong to
  * @param last the last transaction that the server sent before {@code lsn}
  * @param places the newest of those that have been committed since then, at which the slot may stand, in their order
+ * @param byteaOutput the server's when it was first asked. Under another, the same bytes would be another key here
  */
 record Position(
         String slot,
@@ -25,7 +27,8 @@ record Position(
         Map<Integer, Copy> tables,
         Optional<Timeline> timeline,
         Optional<PgOutputMessage.Begin> last,
-        Optional<List<Long>> places) {
+        Optional<List<Long>> places,
+        @Since(5) Optional<String> byteaOutput) {
     /** Two minutes' worth while only other tables are written. A server saves its slots more often than that. */
     private static final int MOST_PLACES = 256;
 
@@ -113,7 +116,11 @@ record Position(
                 .formatted(
                         name.substring(0, Math.min(name.length(), NAME_IN_SLOT)),
                         ThreadLocalRandom.current().nextInt());
-        return new Position(slot, 0, Map.of(), Optional.empty(), Optional.empty(), Optional.empty());
+        return new Position(slot, 0, Map.of(), Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+    }
+
+    Position printingBytesAs(String style) {
+        return new Position(slot, lsn, tables, timeline, last, places, Optional.of(style));
     }
 
     Position at(long next, Optional<PgOutputMessage.Begin> lastBefore) {
@@ -123,13 +130,19 @@ record Position(
         if (kept.size() > MOST_PLACES) {
             kept.removeFirst();
         }
-        return new Position(slot, next, tables, timeline, lastBefore, Optional.of(kept));
+        return new Position(slot, next, tables, timeline, lastBefore, Optional.of(kept), byteaOutput);
     }
 
     /** A standby's slot has places of its own, and there the timeline tells what was lost. */
     Position on(Timeline next) {
         return new Position(
-                slot, lsn, tables, Optional.of(next), last, places.filter(_ -> timeline.equals(Optional.of(next))));
+                slot,
+                lsn,
+                tables,
+                Optional.of(next),
+                last,
+                places.filter(_ -> timeline.equals(Optional.of(next))),
+                byteaOutput);
     }
 
     /** All its tables are to be copied again. */
@@ -147,7 +160,7 @@ record Position(
     }
 
     Position withTables(Map<Integer, Copy> next) {
-        return new Position(slot, lsn, next, timeline, last, places);
+        return new Position(slot, lsn, next, timeline, last, places, byteaOutput);
     }
 
     Position with(Target table, Copy copy) {

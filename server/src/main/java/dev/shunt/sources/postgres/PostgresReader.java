@@ -38,7 +38,8 @@ public final class PostgresReader {
                 var rejected = new RejectedRows(sink);
                 var fills = new TableFills()) {
             server.requireNotToBeAwaited();
-            position = position.on(Timeline.continuing(position, server));
+            position = position.on(Timeline.continuing(position, server))
+                    .printingBytesAs(server.fixByteaOutput(position.byteaOutput()));
             var origins = new ArrayList<Origin>();
             for (Map.Entry<String, String> table :
                     new TreeMap<>(sink.record().spec().tables()).entrySet()) {
@@ -61,19 +62,13 @@ public final class PostgresReader {
                     sink,
                     rejected,
                     position.isReachedFrom(confirmed) ? position : position.at(confirmed, Optional.empty()));
+            boolean copies = position.isBroken();
             position = copier.copyUnfinished(origins);
 
             fills.open(server, sink, origins, position);
             var gaps = new GapWatch(server, origins);
             var changes = new Changes(
-                    sink,
-                    rejected,
-                    position,
-                    origins,
-                    gaps,
-                    fills,
-                    confirmed,
-                    copier.replaces() ? position.furthestLsn() : 0);
+                    sink, rejected, position, origins, gaps, fills, confirmed, copies ? position.furthestLsn() : 0);
             new ChangeStream(server, sink, position, origins, changes, gaps, fills, stop).follow(confirmed);
         } catch (SQLException e) {
             String why = "PostgreSQL: " + e.getMessage();

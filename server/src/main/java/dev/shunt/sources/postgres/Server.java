@@ -9,6 +9,7 @@ import java.sql.SQLException;
 import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.Properties;
 import org.postgresql.PGProperty;
 import org.postgresql.replication.LogSequenceNumber;
@@ -25,6 +26,7 @@ final class Server implements AutoCloseable {
 
     private final SourceSpec.Postgres spec;
     private Connection control;
+    private Optional<String> byteaOutput = Optional.empty();
 
     Server(SourceSpec.Postgres spec) throws SQLException {
         this.spec = spec;
@@ -47,6 +49,12 @@ final class Server implements AutoCloseable {
         control.close();
         control = connect(new Properties(), QUICK_SECONDS);
         return true;
+    }
+
+    /** All later connections print bytes in this style, or else as the server does now. It gives the one that counts. */
+    String fixByteaOutput(Optional<String> style) throws SQLException {
+        byteaOutput = Optional.of(style.orElse(query("SHOW bytea_output").getFirst()[0]));
+        return byteaOutput.get();
     }
 
     Connection connectToCopy() throws SQLException {
@@ -127,6 +135,15 @@ final class Server implements AutoCloseable {
     }
 
     private Connection connect(Properties properties, int timeoutSeconds) throws SQLException {
-        return Connections.open(spec.login(), properties, timeoutSeconds);
+        Connection connection = Connections.open(spec.login(), properties, timeoutSeconds);
+        try {
+            if (byteaOutput.isPresent()) {
+                var _ = query(connection, "SELECT set_config('bytea_output', ?, false)", byteaOutput.get());
+            }
+        } catch (SQLException e) {
+            connection.close();
+            throw e;
+        }
+        return connection;
     }
 }

@@ -4,6 +4,8 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import java.nio.ByteBuffer;
 import java.util.Collection;
+import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
@@ -12,6 +14,9 @@ import java.util.function.Consumer;
 public final class KeyWatch implements AutoCloseable {
     private final StoreId table;
     private final Set<ByteBuffer> untouched = ConcurrentHashMap.newKeySet();
+    /** For the others, the columns that every change has taken from the row as it was. */
+    private final Map<ByteBuffer, List<Integer>> carried = new ConcurrentHashMap<>();
+
     private final Consumer<KeyWatch> onClose;
 
     KeyWatch(StoreId table, Collection<ByteBuffer> keys, Consumer<KeyWatch> onClose) {
@@ -24,15 +29,30 @@ public final class KeyWatch implements AutoCloseable {
         return untouched.contains(key);
     }
 
-    void note(RowChange change) {
+    /** For a key that is not untouched, the columns that are. */
+    public List<Integer> untouchedColumnsOf(ByteBuffer key) {
+        return carried.getOrDefault(key, List.of());
+    }
+
+    /** @param unchanged the columns whose values the change has left out */
+    void note(RowChange change, List<Integer> unchanged) {
         if (change.table().equals(table)) {
-            untouched.remove(ByteBuffer.wrap(change.key()));
+            ByteBuffer key = ByteBuffer.wrap(change.key());
+            if (untouched.remove(key)) {
+                carried.put(key, unchanged);
+            } else {
+                carried.computeIfPresent(
+                        key,
+                        (_, columns) ->
+                                columns.stream().filter(unchanged::contains).toList());
+            }
         }
     }
 
     void noteTruncation(StoreId truncated) {
         if (truncated.equals(table)) {
             untouched.clear();
+            carried.clear();
         }
     }
 

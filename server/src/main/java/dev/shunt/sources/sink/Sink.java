@@ -284,8 +284,13 @@ public final class Sink implements AutoCloseable {
     }
 
     public void add(RowChange change) {
+        add(change, List.of());
+    }
+
+    /** @param unchanged the columns that it has taken from the row of its key */
+    public void add(RowChange change, List<Integer> unchanged) {
         if (!watches.isEmpty()) {
-            watches.forEach(watch -> watch.note(change));
+            watches.forEach(watch -> watch.note(change, unchanged));
         }
         if (!hidden.isEmpty() && hidden.containsKey(change.table())) {
             hidden.get(change.table()).add(change);

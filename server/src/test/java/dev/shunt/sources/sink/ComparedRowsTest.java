@@ -83,6 +83,13 @@ class ComparedRowsTest {
     }
 
     @Test
+    void norAValueOfItsOwnThatEachChangeLeavesOut() {
+        unlogged("UPDATE t SET v = 1 WHERE id = 7");
+        duringEachWait = () -> watches.forEach(watch -> watch.note(target.upsert(row(7, 0)), List.of(1)));
+        assertThatThrownBy(this::compare).hasMessageContaining("row (7) of t has other values at the origin");
+    }
+
+    @Test
     void aRowThatOnlyOneSideHasIsFound() {
         unlogged("DELETE FROM t WHERE id = 1001");
         assertThatThrownBy(this::compare).hasMessageContaining("row (1001) of t is not at the origin");
@@ -109,7 +116,8 @@ class ComparedRowsTest {
         SourceSpec.Login login = Json.read(
                 Json.write(Map.of("url", url.substring("jdbc:".length(), url.indexOf('?')), "user", "postgres")),
                 SourceSpec.Login.class);
-        var table = new OriginTables.Table(new Rows(), "public.t", Optional.empty(), Halt::stopped);
+        var table = new OriginTables.Table(
+                new Rows(), "public.t", Optional.empty(), OriginTables.Need.NOTHING, Halt::stopped);
         new OriginTables(new OriginTables.Connector(login, name -> name, true, "start over"), List.of(table))
                 .prove(new Stream(), false);
     }
@@ -128,7 +136,7 @@ class ComparedRowsTest {
     }
 
     private void land(Object[] row) {
-        watches.forEach(watch -> watch.note(target.upsert(row)));
+        watches.forEach(watch -> watch.note(target.upsert(row), List.of()));
         here.put(row[0], row);
     }
 
