@@ -37,7 +37,7 @@ Several rules had to guess, and each was wrong in one direction. A rewritten row
 These now only put the table *in doubt*. The reader then commits nothing, and compares the rows that it would commit, on its own thread, taking more transactions for step 3. So a trace that is too wide costs time and no stop,
 and can be wide enough: it covers a schema's name and a replica identity that changed back. Every snapshot and every reading from the beginning is in doubt too.
 
-An independent test (model-run) showed that a doubt passed where the comparison was blind, and that a grant stopped a table whose key it could not compare. Now a blind spot stops the source just if no new owner or grant explains the trace.
+An independent test (model-run) showed that a doubt passed where the comparison was blind, and that a grant stopped a table whose key it could not compare. Now a blind spot stops the source just if the table's row type was written and its owner is the same. A schema's trace never does, as a grant that is repeated leaves it too.
 
 We did not use the table's own row in `pg_class` as the trace. Each `GRANT`, `TRUNCATE` and new column writes it, and would hold the source for one reading of the table.
 

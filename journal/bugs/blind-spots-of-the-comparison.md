@@ -1,4 +1,4 @@
-# S2-1 to S2-6: the first comparison with the origin had blind spots, and stopped for nothing
+# S2-1 to S2-10: the first comparison with the origin had blind spots, and stopped for nothing
 
 **Found by** an independent test of sources (model-run), before [it](../looking-at-the-origin.md) was released.
 
@@ -11,5 +11,8 @@
 | S2-4 | A wrong large value in a busy row was never found | Any change excused its row, also one that left that value out | The watch keeps the columns that every change left out, and those are compared |
 | S2-5 | An `UPDATE` with a join, logged as a statement, passed | Only writes to one table were recognised | One that names a followed table puts it in doubt |
 | S2-6 | A column that MySQL's login could not read was not compared | The catalog hides it | That stops the source |
+| S2-7 | Each range was a scan and a sort of the origin's whole table | Ranges went by the order of the key's columns here | They go by that of the origin's index |
+| S2-8 | Widening a key for which a row had been rejected stopped the source | The comparison could now read that row, and missed it here | The topic is read again, which brings it |
+| S2-9, S2-10 | After the fix of S2-1, a repeated grant on the schema stopped a table with a rare type, and a new grant excused its renaming | It changes no right, and so looked like a renaming | Only the table's own trace needs all columns |
 
-**Tests.** `DebeziumCatalogIT.aColumnThatCannotBeComparedPassesOnlyIfHarmlessDdlExplainsTheDoubt`; `DebeziumMySqlIT.aTableWithoutAKeyIsComparedTooThoughARowWasRejected` and `soIsOneWithAKeyOfBytesTextAndATime`; `ComparedRowsTest.norAValueOfItsOwnThatEachChangeLeavesOut`; `DebeziumMySqlIT.norAfterSuchAStatementWithAJoin` and `aLoginMustSeeEveryFollowedColumn`.
+**Tests.** `DebeziumCatalogIT.aColumnThatCannotBeComparedPassesOnlyIfHarmlessDdlExplainsTheDoubt`; `DebeziumMySqlIT.aTableWithoutAKeyIsComparedTooThoughARowWasRejected` and `soIsOneWithAKeyOfBytesTextAndATime`; `ComparedRowsTest.norAValueOfItsOwnThatEachChangeLeavesOut`; `DebeziumMySqlIT.norAfterSuchAStatementWithAJoin` and `aLoginMustSeeEveryFollowedColumn`; `DebeziumCatalogIT.aRowThatWasRejectedForItsKeyComesOnceThatIsWidened`.

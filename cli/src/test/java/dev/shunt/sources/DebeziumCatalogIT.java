@@ -20,7 +20,7 @@ import org.junit.jupiter.api.io.TempDir;
 class DebeziumCatalogIT {
     private static final String CONNECTOR = "catalog";
     private static final String KEY = "7d3a91ce-52af-4e0b-9a6c-1f84e2d5ac37";
-    private static final String HERE = """
+    private static final String HERE = SourceRig.REJECTS + """
             CREATE TABLE coded (id INT PRIMARY KEY, code TEXT);
             CREATE TABLE spelt (id UUID PRIMARY KEY);
             CREATE TABLE hosts (id INT PRIMARY KEY, addresses TEXT[]);
@@ -31,6 +31,7 @@ class DebeziumCatalogIT {
             CREATE TABLE lent (id INT PRIMARY KEY, n INT);
             CREATE TABLE recoded (id INT PRIMARY KEY, code TEXT);
             CREATE TABLE listed (id INT PRIMARY KEY, w INT);
+            CREATE TABLE narrow (id VARCHAR(3) PRIMARY KEY);
             CREATE TABLE odd (id TEXT PRIMARY KEY, zero REAL, wide FLOAT8, zeros FLOAT8[], term INTERVAL, days DATE[], times TIMESTAMPTZ[], opens TEXT);
             CREATE TABLE misspelt (id INT PRIMARY KEY /* misspelt */);
             CREATE TABLE excluded (id INT PRIMARY KEY /* excluded */);
@@ -39,7 +40,7 @@ class DebeziumCatalogIT {
             CREATE TABLE aliased (id INT PRIMARY KEY /* aliased */);
             CREATE TABLE quiet (id INT PRIMARY KEY /* quiet */);
             """;
-    private static final String THERE = """
+    private static final String THERE = SourceRig.REJECTS + """
             CREATE TABLE coded (id INT PRIMARY KEY, code TEXT NOT NULL UNIQUE);
             ALTER TABLE coded REPLICA IDENTITY USING INDEX coded_code_key; INSERT INTO coded VALUES (1, 'a');
             CREATE TABLE spelt (id TEXT PRIMARY KEY); INSERT INTO spelt VALUES ('KEY1'), (upper('KEY1'));
@@ -54,6 +55,7 @@ class DebeziumCatalogIT {
             CREATE TABLE recoded (id INT PRIMARY KEY, code TEXT NOT NULL UNIQUE); INSERT INTO recoded VALUES (0, 'a'), (2, 'b');
             CREATE TABLE odd (id INET PRIMARY KEY, zero REAL, wide REAL, zeros FLOAT8[], term INTERVAL, days DATE[], times TIMESTAMPTZ[], opens TIMETZ);
             INSERT INTO odd VALUES ('10.0.0.1', '-0', 0.1, '{1,-0,NULL}', '1 year -3 days 25:00:01.000005', '{2020-02-29}', ARRAY[now()], '09:00+00');
+            CREATE TABLE narrow (id TEXT PRIMARY KEY); INSERT INTO narrow VALUES ('a'), ('zzzzz');
             CREATE TABLE listed (id INT PRIMARY KEY); INSERT INTO listed VALUES (1);
             CREATE TABLE misspelt (id INT PRIMARY KEY); INSERT INTO misspelt VALUES (1);
             CREATE TABLE excluded (id INT PRIMARY KEY, w INT); INSERT INTO excluded VALUES (1, 1);
@@ -158,6 +160,8 @@ class DebeziumCatalogIT {
                 INSERT INTO odd SELECT '10.0.0.2', zero, wide, zeros, term, days, times, opens FROM odd;
                 ALTER TABLE odd OWNER TO pg_monitor""");
         rig.awaitRows("SELECT count(*) FROM odd", "2");
+        origin.execute("GRANT USAGE ON SCHEMA public TO PUBLIC; DELETE FROM odd WHERE id = '10.0.0.2'");
+        rig.awaitRows("SELECT count(*) FROM odd", "1");
         origin.execute(
                 "ALTER TABLE odd RENAME TO even; UPDATE even SET opens = '10:00+00'; ALTER TABLE even RENAME TO odd");
         rig.await("odd", State.STOPPED, "the types of odd (opens)");
@@ -223,6 +227,15 @@ class DebeziumCatalogIT {
         rig.awaitRows("SELECT count(*) FROM misspelt", "3");
         addColumnTo("misspelt");
         rig.awaitSame(origin, "TABLE misspelt ORDER BY id");
+    }
+
+    @Test
+    void aRowThatWasRejectedForItsKeyComesOnceThatIsWidened() {
+        rig.declare(Map.of("narrow", connect.source(CONNECTOR, origin.login(), Optional.of("rejects"), "narrow")));
+        rig.awaitRows("TABLE narrow", "a");
+        graph = graph.replace("VARCHAR(3)", "VARCHAR(9)");
+        rig.cluster.apply(graph);
+        rig.awaitSame(origin, "TABLE narrow ORDER BY id");
     }
 
     private static void leaveOut(String columns) {

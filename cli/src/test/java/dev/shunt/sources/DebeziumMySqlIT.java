@@ -90,7 +90,7 @@ class DebeziumMySqlIT {
         rig = new SourceRig(LocalCluster.start(own, 1));
         rig.cluster.apply(SourceRig.REJECTS + graph + """
                 CREATE TABLE typed (bytes TEXT, name TEXT, at TIMESTAMPTZ, n BIGINT, price NUMERIC(9, 2), size TEXT, opens TIME,
-                    born INT, ratio FLOAT8, doc JSONB, flag BOOLEAN, PRIMARY KEY (size, bytes, name, at));""");
+                    born INT, ratio FLOAT8, doc JSONB, flag BOOLEAN, PRIMARY KEY (bytes, size, name, at));""");
     }
 
     @AfterParameterizedClassInvocation
@@ -223,6 +223,10 @@ class DebeziumMySqlIT {
     void soIsOneWithAKeyOfBytesTextAndATime() {
         declare("typed");
         rig.awaitRows("SELECT count(*) FROM typed", "1100");
+        assertThat(mysql.query("SELECT sum(sum_sort_rows) FROM performance_schema.events_statements_summary_by_digest"
+                        + " WHERE query_sample_text LIKE 'SELECT left(%typed%'"))
+                .as("rows that the origin has sorted, though its key is in another order")
+                .containsExactly(List.of("0"));
         there("UPDATE typed SET n = n + 5000 WHERE n < 100");
         rig.awaitRows("SELECT max(n) FROM typed", "5099");
         there("SET sql_log_bin = 0; DELETE FROM typed WHERE name = 'B999'");

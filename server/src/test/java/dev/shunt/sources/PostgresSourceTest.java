@@ -203,7 +203,8 @@ class PostgresSourceTest {
 
     @Test
     void aTableThatIsRewrittenWhileAnotherIsCopiedIsNotCopiedAsEmpty() throws SQLException {
-try (var server = new FollowedServer(TABLES.replaceFirst("v INT", "v TEXT"), FILLED.replaceFirst("v INT", "v TEXT"))) {
+        try (var server =
+                new FollowedServer(TABLES.replaceFirst("v INT", "v TEXT"), FILLED.replaceFirst("v INT", "v TEXT"))) {
             var tried = new AtomicBoolean();
             Set<List<String>> copies = ConcurrentHashMap.newKeySet();
             // So many go to a load while they are being copied.
@@ -222,6 +223,7 @@ try (var server = new FollowedServer(TABLES.replaceFirst("v INT", "v TEXT"), FIL
                 }
             });
             server.follow("t", "u");
+            server.catchUp();
             assertThat(tried).isTrue();
             assertThat(copies).containsExactly(List.of("2 2"));
         }

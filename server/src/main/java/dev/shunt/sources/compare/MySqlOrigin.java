@@ -135,8 +135,12 @@ final class MySqlOrigin extends OriginServer {
 
     @Override
     String columnsQuery() {
-        return "SELECT table_schema, table_name, column_name, if(data_type IN ('double', 'bit', 'enum'), column_type, data_type)"
-                + " FROM information_schema.columns WHERE concat(table_schema, '.', table_name) LIKE ?";
+        return """
+                SELECT table_schema, table_name, column_name, if(data_type IN ('double', 'bit', 'enum'), column_type, data_type),
+                    (SELECT seq_in_index FROM information_schema.statistics s
+                        WHERE s.table_schema = c.table_schema AND s.table_name = c.table_name AND s.column_name = c.column_name
+                        AND NOT non_unique ORDER BY index_name <> 'PRIMARY', index_name LIMIT 1)
+                FROM information_schema.columns c WHERE concat(table_schema, '.', table_name) LIKE ?""";
     }
 
     @Override
@@ -148,7 +152,7 @@ final class MySqlOrigin extends OriginServer {
             String labels = type.substring("enum(".length());
             return new Form(
                             "%1$s",
-                            Optional.of("field(?, " + labels)
+                            Optional.of("field(CAST(? AS BINARY), " + labels)
                                     .filter(_ -> PLAIN_LABELS.matcher(labels).matches()))
                     .when(isText);
         }

@@ -14,6 +14,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,7 +35,7 @@ final class OriginRows {
     private final Target target;
     private final ColumnMatcher.Match match;
     private final String name;
-    /** The target's columns that the origin has, beginning with the key's. */
+    /** The target's columns that the origin has, beginning with the key's in the order of its index there. */
     private final List<Integer> followed;
     /** Of the others, only whether they are NULL is compared. */
     private final Map<Integer, Form> forms = new HashMap<>();
@@ -53,7 +54,11 @@ final class OriginRows {
         match = target.matcher().find(names);
         name = columns.getFirst().schema() + "." + columns.getFirst().table();
         followed = Stream.concat(
-                        target.keyColumns().stream(),
+                        target.keyColumns().stream()
+                                .filter(column -> match.field(column) != null)
+                                .sorted(Comparator.comparingInt(
+                                        column -> columns.get(names.indexOf(match.field(column)))
+                                                .keyRank())),
                         IntStream.range(0, target.columns().size()).boxed())
                 .distinct()
                 .filter(column -> match.field(column) != null)
@@ -164,7 +169,8 @@ final class OriginRows {
                                 .mapToObj(at -> quotedKey.get(at) + " = " + keyParameters.get(at))
                                 .collect(Collectors.joining(" AND ", " WHERE ", ""))
                         + (seesAllThatIsLogged ? server.seeingAllThatIsLogged() : ""),
-                target.keyColumns().stream()
+                followed.stream()
+                        .limit(quotedKey.size())
                         .map(column -> ValueText.format(like.keyRow().get(column)))
                         .toList(),
                 texts -> parse(texts, this::detailedRowOf).ifPresent(found::add));

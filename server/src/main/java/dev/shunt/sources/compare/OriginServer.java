@@ -27,7 +27,8 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
     private static final int MYSQL_LOCK_TIMEOUT = 1205;
     private static final int MYSQL_TABLE_CHANGED = 1412;
 
-    record Column(String schema, String table, String name, String type) {}
+    /** @param keyRank orders the columns of the table's key as its index does */
+    record Column(String schema, String table, String name, String type, int keyRank) {}
 
     /**
      * How to get the text of a column that gives the same value here as what Debezium sends.
@@ -122,7 +123,11 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
     /** An underscore in a topic's name may stand for any character, as it does for {@code LIKE}. */
     final List<Column> columnsOfTablesLike(String name) throws SQLException {
         var columns = new ArrayList<Column>();
-        query(columnsQuery(), List.of(name), row -> columns.add(new Column(row[0], row[1], row[2], row[3])));
+        query(
+                columnsQuery(),
+                List.of(name),
+                row -> columns.add(
+                        new Column(row[0], row[1], row[2], row[3], row[4] == null ? 0 : Integer.parseInt(row[4]))));
         return columns;
     }
 

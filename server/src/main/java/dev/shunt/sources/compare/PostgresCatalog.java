@@ -12,21 +12,20 @@ import java.util.Optional;
 /** Reads what the catalog of a connector's PostgreSQL says now of a source's tables. */
 public final class PostgresCatalog implements AutoCloseable {
     private static final String QUERY = """
-            SELECT %s, (SELECT t.xmin FROM pg_type t WHERE t.oid = e.reltype) || ' ' || s.xmin,
+            SELECT %s, (SELECT t.xmin FROM pg_type t WHERE t.oid = e.reltype), e.relowner, s.xmin,
                 (SELECT coalesce(md5(string_agg(i.xmin::text, ' ' ORDER BY indexrelid)), '') FROM pg_index i
                     JOIN pg_class c ON c.oid = indexrelid
-                    WHERE indrelid = %s AND indisunique AND NOT indisprimary AND NOT i.xmin = c.xmin),
-                md5(concat_ws(' ', e.relowner, nspowner, nspacl))
+                    WHERE indrelid = %s AND indisunique AND NOT indisprimary AND NOT i.xmin = c.xmin)
             FROM pg_class e JOIN pg_namespace s ON s.oid = e.relnamespace WHERE nspname = ? AND e.relname = ?""".formatted(CatalogFacts.QUERY, CatalogFacts.TREE);
 
     /**
      * The transactions that last wrote some rows of the catalog. They differ after a change, also one that has been undone.
      *
-     * @param names of the table's row type and its schema, which a renaming writes, but so does a new owner or a grant on the schema
+     * @param rowType a renaming of the table writes it, but so does a new {@code owner}
+     * @param schema a renaming of that writes it, but so does any grant on it
      * @param identities of its unique indexes, unless that created them. One writes an index that makes it the replica identity
-     * @param rights a digest of the owners and of the grants on the schema
      */
-    public record Stamps(String names, String identities, String rights) {}
+    public record Stamps(String rowType, String owner, String schema, String identities) {}
 
     public record Reading(TableFacts facts, Stamps stamps) {}
 
@@ -52,7 +51,8 @@ public final class PostgresCatalog implements AutoCloseable {
                 server.query(
                         QUERY,
                         names.get(topic),
-                        row -> found.add(new Reading(CatalogFacts.parse(row[0]), new Stamps(row[1], row[2], row[3]))));
+                        row -> found.add(
+                                new Reading(CatalogFacts.parse(row[0]), new Stamps(row[1], row[2], row[3], row[4]))));
             }
         } catch (SQLException e) {
             throw OriginServer.haltFor(connector.login(), e);

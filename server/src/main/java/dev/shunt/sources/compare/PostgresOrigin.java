@@ -68,7 +68,9 @@ final class PostgresOrigin extends OriginServer {
     String columnsQuery() {
         return """
                 SELECT nspname, relname, attname, CASE typtype WHEN 'e' THEN 'text'
-                    ELSE format_type(coalesce(nullif(typbasetype, 0), atttypid), NULL) END
+                    ELSE format_type(coalesce(nullif(typbasetype, 0), atttypid), NULL) END,
+                    (SELECT array_position(indkey::int2[], attnum) FROM pg_index WHERE indrelid = c.oid AND indisunique
+                        ORDER BY indisprimary DESC, indisreplident DESC, indexrelid LIMIT 1)
                 FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
                 JOIN pg_attribute ON attrelid = c.oid AND attnum > 0 JOIN pg_type t ON t.oid = atttypid
                 WHERE relkind IN ('r', 'p') AND nspname || '.' || relname LIKE ?""";

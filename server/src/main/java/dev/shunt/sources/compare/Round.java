@@ -146,7 +146,9 @@ final class Round {
         Target target = landed.target();
         String how = found.there.isEmpty()
                 ? "is not at the origin"
-                : found.here.isEmpty() ? "is at the origin, but was never sent" : "has other values at the origin";
+                : found.here.isEmpty()
+                        ? "is at the origin, but was never sent"
+                        : "has other values at the origin" + columnsOf(found);
         return "row %s of %s %s%s"
                 .formatted(
                         target.describeKeyOf(found.suspect.keyRow().toArray()),
@@ -156,6 +158,19 @@ final class Round {
                                 .flatMap(Row::whyUnreadable)
                                 .map(" (%s; change that value there)"::formatted)
                                 .orElse(""));
+    }
+
+    /** Such as {@code , in price, note}. */
+    private String columnsOf(Difference found) {
+        Map<Integer, ByteBuffer> here = found.here.orElseThrow().columns();
+        Map<Integer, ByteBuffer> there = found.there.orElseThrow().columns();
+        List<Integer> others = there.keySet().stream()
+                .filter(column -> !there.get(column).equals(here.get(column)))
+                .sorted()
+                .toList();
+        return others.isEmpty()
+                ? ""
+                : ", in " + String.join(", ", landed.target().namesAt(others));
     }
 
     private static byte[] encode(Row row) {

@@ -17,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** What one run of a source does with the login to its origin. It can lack one only until all nodes have been upgraded. */
@@ -24,9 +25,12 @@ final class OriginLook implements AutoCloseable {
     /** So the comparison that goes round and round works a tenth of the time. */
     private static final int REST_PER_WORK = 9;
 
-    /** What a position keeps of it. {@code stamps} are by topic. */
-    record Seen(Optional<BinlogWatch.Mark> binlog, Map<String, PostgresCatalog.Stamps> stamps) {
-        static final Seen NOTHING = new Seen(Optional.empty(), Map.of());
+    /** What a position keeps of it. The maps are by topic. See {@link OriginTable#narrowKey}. */
+    record Seen(
+            Optional<BinlogWatch.Mark> binlog,
+            Map<String, PostgresCatalog.Stamps> stamps,
+            Map<String, String> narrowKeys) {
+        static final Seen NOTHING = new Seen(Optional.empty(), Map.of(), Map.of());
     }
 
     private final Optional<OriginTables.Connector> origin;
@@ -77,8 +81,11 @@ final class OriginLook implements AutoCloseable {
     }
 
     Seen seen() {
+        var narrowKeys = new TreeMap<String, String>();
+        tables.forEach(table -> table.narrowKey()
+                .ifPresent(types -> narrowKeys.put(table.topic().name(), types)));
         return new Seen(
-                binlog.flatMap(BinlogWatch::mark), stamps.map(StampWatch::seen).orElse(Map.of()));
+                binlog.flatMap(BinlogWatch::mark), stamps.map(StampWatch::seen).orElse(Map.of()), narrowKeys);
     }
 
     /** Compares these tables, as the next commit would leave them, on the reader's thread. It halts the source if one differs. */

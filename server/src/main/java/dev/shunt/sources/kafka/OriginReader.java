@@ -93,6 +93,7 @@ final class OriginReader {
         overlap = new SnapshotOverlap(sink);
         liveness = new Liveness(
                 connector, isPostgres, clients.admin(), sink.record().currentAtMillis());
+        lookStart = origin.flatMap(Offsets.Origin::seen).orElse(OriginLook.Seen.NOTHING);
         var holes = new Holes(clients.fetcher(), clients.consumer(), clients.admin());
         topics.forEach((name, topic) -> {
             Target target = sink.target(name);
@@ -108,7 +109,7 @@ final class OriginReader {
         Optional<SchemaWatch.Watched> watched = origin.flatMap(Offsets.Origin::schema);
         look = new OriginLook(spec, sink, connector, tables);
         proof = new Proof(look, tables, this::work, this::reportIfDue);
-        lookStart = origin.flatMap(Offsets.Origin::seen).orElse(OriginLook.Seen.NOTHING);
+
         schema = isPostgres
                 ? new CatalogWatch(prefix, connector.get("publication.name"), tables, snapshots, watched)
                 : new DdlWatch(prefix, tables, snapshots, watched, look);
@@ -125,10 +126,13 @@ final class OriginReader {
     }
 
     private void add(SourceSpec.Kafka spec, Target target, Optional<Offsets.Topic> position, Holes holes) {
-        Optional<Offsets.Topic> start = position.filter(_ -> fills.takes(target)
-                || (sink.addedColumns(target).isEmpty()
-                        && sink.widenedColumns(target).isEmpty()));
         String topic = sink.record().spec().tables().get(target.name());
+        Optional<String> narrowKey = Optional.ofNullable(lookStart.narrowKeys().get(topic));
+        Optional<Offsets.Topic> start = position.filter(
+                        _ -> narrowKey.stream().allMatch(OriginTable.keyTypesOf(target)::equals))
+                .filter(_ -> fills.takes(target)
+                        || (sink.addedColumns(target).isEmpty()
+                                && sink.widenedColumns(target).isEmpty()));
         tables.add(new OriginTable(
                 spec,
                 sink,
@@ -139,6 +143,9 @@ final class OriginReader {
                 snapshots,
                 overlap,
                 this::note));
+        if (start.isPresent() && narrowKey.isPresent()) {
+            tables.getLast().noteRejectedKey();
+        }
         if (position.isEmpty()) {
             newcomers.add(tables.getLast());
         }

@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.BiConsumer;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
 /**
@@ -45,6 +46,7 @@ final class OriginTable {
 
     private Optional<Halt> flaw = Optional.empty();
     private Optional<Doubt> doubt = Optional.empty();
+    private Optional<String> narrowKey = Optional.empty();
     /** How many it has had of the last complete snapshot. */
     private long snapshotRows;
     /** About how many rows the changes since the last complete snapshot began have left, committed or not. */
@@ -185,6 +187,30 @@ final class OriginTable {
         }
     }
 
+    /** The types of its key, if a record was rejected as its key did not fit those. Other types call for reading the topic again. */
+    Optional<String> narrowKey() {
+        return narrowKey;
+    }
+
+    void noteRejectedKey() {
+        narrowKey = Optional.of(keyTypesOf(target));
+    }
+
+    static String keyTypesOf(Target table) {
+        return table.keyColumns().stream()
+                .map(column -> table.columns().get(column).type().toString())
+                .collect(Collectors.joining(", "));
+    }
+
+    private boolean hasReadableKey(ConsumerRecord<byte[], byte[]> record) {
+        try {
+            var _ = target.delete(writer.keyOfRejected(record));
+            return true;
+        } catch (Unreadable _) {
+            return false;
+        }
+    }
+
     void doubt(Doubt why) {
         doubt = Optional.of(doubt.orElse(why).and(why));
     }
@@ -312,6 +338,9 @@ final class OriginTable {
             writer.write(record, change.value(), effect);
         } catch (Unreadable why) {
             writer.reject(record, why);
+            if (narrowKey.isEmpty() && !hasReadableKey(record)) {
+                noteRejectedKey();
+            }
             if (isOfAReplacement) {
                 sink.keep(target, () -> writer.keyOfRejected(record), _ -> true);
             }

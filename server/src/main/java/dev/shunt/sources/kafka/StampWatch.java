@@ -63,10 +63,11 @@ final class StampWatch implements AutoCloseable {
 
     private static void compare(OriginTable table, Stamps was, Stamps now) {
         String name = table.target().name();
-        if (!was.names().equals(now.names())) {
+        boolean hasSameType = was.rowType().equals(now.rowType());
+        if (!hasSameType || !was.schema().equals(now.schema())) {
             table.doubt(new Doubt.OfTheStream(
                     name + " lacks changes if it had another name or schema for a while",
-                    !was.rights().equals(now.rights())));
+                    hasSameType || !was.owner().equals(now.owner())));
         } else if (!was.identities().equals(now.identities())) {
             // Building an index concurrently leaves this trace too, and a wrong key shows whatever the other columns
             // are.
