@@ -1,5 +1,6 @@
 package dev.shunt.health;
 
+import dev.shunt.transport.TransportException;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
@@ -42,6 +43,14 @@ final class Echoes {
         }
         asked.forEach(peer -> ask(peer, bytes));
         return roundTrip;
+    }
+
+    /** Each round asks another peer. */
+    CompletableFuture<?> askOne(int round, int bytes) {
+        List<NodeId> all = peers().toList();
+        return all.isEmpty()
+                ? CompletableFuture.failedFuture(new TransportException("no other node answers"))
+                : transport.call(all.get(round % all.size()), ECHO, new byte[bytes]);
     }
 
     /** The links of those that were asked may all be full, which says nothing of this node's. */

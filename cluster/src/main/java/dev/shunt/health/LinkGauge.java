@@ -14,6 +14,7 @@ final class LinkGauge {
 
     private final Transport transport;
     private final Supplier<List<NodeId>> nodes;
+    private final LinkTrial trial;
     private final Duration span;
     private final List<Reading> readings = new ArrayList<>();
     private final MovingMedian rates;
@@ -21,9 +22,10 @@ final class LinkGauge {
     private long peak;
 
     /** Each sample spans two ticks, as a round trip shows in the sample after the traffic that held it up. */
-    LinkGauge(Transport transport, Supplier<List<NodeId>> nodes, Duration tick, int ticksInWindow) {
+    LinkGauge(Transport transport, Supplier<List<NodeId>> nodes, LinkTrial trial, Duration tick, int ticksInWindow) {
         this.transport = transport;
         this.nodes = nodes;
+this.trial = trial;
         span = tick.multipliedBy(2);
         rates = new MovingMedian(ticksInWindow);
     }
@@ -41,13 +43,16 @@ final class LinkGauge {
         // The totals fall when a node leaves the cluster.
         latestRate = Math.max(0, Math.max(sent, received));
         rates.add(latestRate);
-        peak = Math.max(peak, received);
+        if (latestRate >= Throughput.NOTABLE_BYTES_PER_SECOND) {
+trial.beginOnce();
+}
+peak = Math.max(peak, Math.max(received, trial.bytesPerSecond()));
         return new Throughput(rates.median(), peak);
     }
 
     /** Does nothing unless the link still carries enough to be excused. */
     void tellAllIfBusy() {
-        if (latestRate >= Throughput.LEAST_NORMAL_BYTES_PER_SECOND) {
+        if (latestRate >= Throughput.NOTABLE_BYTES_PER_SECOND) {
             var throughput = new Throughput(rates.median(), peak);
             for (NodeId node : nodes.get()) {
                 var _ = transport.send(node, LateReports.BUSY, throughput);

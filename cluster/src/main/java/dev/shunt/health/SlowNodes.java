@@ -212,8 +212,8 @@ public final class SlowNodes {
 
     /** A full link that carries less is several times slower than most others have shown themselves to be. */
     private static long leastNormalRate(List<Latencies> others) {
-        long usualPeak = median(others, node -> node.throughput().peakBytesPerSecond());
-        return Math.max(Throughput.LEAST_NORMAL_BYTES_PER_SECOND, usualPeak / TIMES_THE_OTHERS);
+        long usualCapacity = median(others, node -> node.throughput().capacity());
+        return Math.max(Throughput.NOTABLE_BYTES_PER_SECOND, usualCapacity / TIMES_THE_OTHERS);
     }
 
     /** A flush and a round trip wait for a core several times, so where cores are scarce their times tell of little else. */

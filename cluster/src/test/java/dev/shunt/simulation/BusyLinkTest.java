@@ -78,10 +78,6 @@ class BusyLinkTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A link counts as busy only from 10 MB/s, so on a thin network the node whose link is full is called slow",
-            withExceptions = BrokenPromise.class)
     void norWhenAllLinksAreEquallyThin() {
         cluster.nodes().forEach(node -> cluster.network.cap(node, 50 * MEGABIT));
 
