@@ -82,6 +82,10 @@ public final class LoadFiles {
         return readFrom(nearestFirst, file);
     }
 
+    public static List<Endpoint<?, ?>> endpoints() {
+        return List.of(STORE, FETCH, LIST, CHECK);
+    }
+
     /** The step runs before a {@link #sweep} deletes anything, and may block. */
     public void beforeDeleting(Runnable step) {
         beforeDeleting = step;

@@ -46,7 +46,7 @@ record Message(Kind kind, int lane, long call, byte[] body) {
     }
 
     static byte[] bodyOf(Object value, Class<?> type) {
-        byte[] body = type == Void.class ? NO_BODY : type == byte[].class ? (byte[]) value : Codec.encode(value);
+        byte[] body = Endpoint.encode(value, type);
         if (body.length > MAX_BODY_BYTES) {
             throw new TransportException("A message of %d bytes is too large".formatted(body.length));
         }
@@ -54,10 +54,7 @@ record Message(Kind kind, int lane, long call, byte[] body) {
     }
 
     <T> T read(Class<T> type) {
-        if (type == Void.class) {
-            return null;
-        }
-        return type == byte[].class ? type.cast(body) : Codec.decode(body, type);
+return Endpoint.decode(body, type);
     }
 
     Message answer(Kind answerKind, byte[] answerBody) {

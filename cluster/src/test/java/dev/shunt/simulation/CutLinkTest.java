@@ -14,9 +14,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Two nodes cannot reach each other, and both can reach the coordinator. */
 class CutLinkTest {
     @Test
-    @ExpectedToFail(
-            value = "Nothing is relayed through a third node, so one cut link stops a node's reads",
-            withExceptions = BrokenPromise.class)
     void everyNodeStillServesReads() {
         var rehearsal = new Rehearsal(1);
         SimulatedCluster cluster = rehearsal.cluster;

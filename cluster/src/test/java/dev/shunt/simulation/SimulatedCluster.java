@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import dev.shunt.gateway.RelayingTransport;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
@@ -225,9 +226,9 @@ final class SimulatedCluster implements Observer {
         Executor background = process.newPool(ofMillis(10));
         var replicas = new SimulatedReplicas(
                 world, () -> weather, process.newThread(), transport, disk(node), setup.hardware());
-        var loadFiles = new LoadFiles(
-                transport, new SimulatedLoadDisk(world, () -> weather, disk(node), log::witness), background);
-        var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), transport, loadFiles);
+var relaying = new RelayingTransport(transport, () -> state().shape().orElse(setup.shape()));
+var loadFiles = new LoadFiles(relaying, new SimulatedLoadDisk(world, () -> weather, disk(node), log::witness), background);
+        var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), relaying, loadFiles);
         var threads = new Worker.Threads(
                 process.newThread(),
                 process.newPool(setup.slowestTask()),

@@ -1,5 +1,6 @@
 package dev.shunt.node;
 
+import dev.shunt.gateway.RelayingTransport;
 import dev.shunt.batch.Sizes;
 import dev.shunt.change.Units;
 import dev.shunt.console.Console;
@@ -124,11 +125,10 @@ public final class Node {
         var replicas = new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), Sizes.STANDARD, cores);
 
         replicas.startScrubbing(newestShape::get);
-        var loadFiles = new LoadFiles(transport, new FolderLoadDisk(folder.loads()), background);
+var relaying = new RelayingTransport(transport, newestShape::get);
+        var loadFiles = new LoadFiles(relaying, new FolderLoadDisk(folder.loads()), background);
         var scratch = new Scratch(folder.scratch());
-        var gateway = new Gateway(
-                incarnation,
-                transport,
+        var gateway = new Gateway(incarnation, relaying,
                 loadFiles,
                 memory.maxWriteBytes(),
                 new SpillSpace(folder.path()),
