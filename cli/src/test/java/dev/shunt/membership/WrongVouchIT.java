@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.StatusApi.Status;
-import dev.shunt.testing.LocalCluster.Result;
 import dev.shunt.testing.Postgres;
 import dev.shunt.testing.SecuredCluster;
 import java.io.IOException;
@@ -13,9 +12,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Map;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -35,17 +32,17 @@ class WrongVouchIT {
             cluster.found();
             Path graph = Files.createDirectory(folder.resolve("graph"));
             Files.writeString(graph.resolve("graph.sql"), "CREATE TABLE item (id INT PRIMARY KEY, history TEXT);");
-            assertThat(shunt("apply", graph.toString(), "--yes").exit()).isZero();
+            assertThat(cluster.shunt("apply", graph.toString(), "--yes").exit()).isZero();
             awaitHealth();
             cluster.close();
             for (int node = 0; node < 3; node++) {
-                shell("cp -a node-%d old-%<d".formatted(node));
+                cluster.shell("cp -a node-%d old-%<d".formatted(node));
             }
 
             goOnFromOldDisks("lost", 1, 2);
             cluster.close();
             goOnFromOldDisks("kept", 0, 1);
-            shell("rm -r node-2/log");
+            cluster.shell("rm -r node-2/log");
             cluster.start(2);
             awaitHealth();
 
@@ -56,10 +53,10 @@ class WrongVouchIT {
 
     private void goOnFromOldDisks(String history, int one, int other) throws SQLException {
         for (int node : List.of(one, other)) {
-            shell("rm -r node-%d && cp -a old-%<d node-%<d".formatted(node));
+            cluster.shell("rm -r node-%d && cp -a old-%<d node-%<d".formatted(node));
             cluster.start(node, "--allow-vouch");
         }
-        eventually(() -> assertThat(shunt("vouch", "--yes").exit()).isZero());
+        eventually(() -> assertThat(cluster.shunt("vouch", "--yes").exit()).isZero());
         cluster.awaitServing(one);
         long before = status().checkpoint();
         try (Connection connection = cluster.connect(one, "shunt", cluster.password())) {
@@ -70,28 +67,16 @@ class WrongVouchIT {
     }
 
     private void awaitHealth() {
-        eventually(() -> assertThat(shunt("status", "--json").out()).contains("\"healthy\":true"));
+        eventually(() -> assertThat(cluster.shunt("status", "--json").out()).contains("\"healthy\":true"));
     }
 
     private Status status() {
-        return Json.read(shunt("status", "--json").out(), Status.class);
+        return Json.read(cluster.shunt("status", "--json").out(), Status.class);
     }
 
     private List<List<String>> query(int node, String sql) throws SQLException {
         try (Connection connection = cluster.connect(node, "shunt", cluster.password())) {
             return Postgres.query(connection, sql);
         }
-    }
-
-    private void shell(String command) {
-        Result result = cluster.run(Map.of("FOLDER", folder.toString()), "sh", "-c", "cd \"$FOLDER\" && " + command);
-        assertThat(result.exit()).as(result.err()).isZero();
-    }
-
-    private Result shunt(String... arguments) {
-        var command = new ArrayList<>(List.of(SecuredCluster.LAUNCHER));
-        command.addAll(List.of(arguments));
-        command.addAll(List.of("--url", cluster.url("shunt")));
-        return cluster.run(cluster.environment(cluster.password()), command.toArray(String[]::new));
     }
 }

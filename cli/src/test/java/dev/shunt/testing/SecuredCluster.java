@@ -1,6 +1,7 @@
 package dev.shunt.testing;
 
 import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 
 import dev.shunt.security.tls.CredentialsFolder;
@@ -141,6 +142,20 @@ public final class SecuredCluster implements AutoCloseable {
 
     public Result run(Map<String, String> environment, String... command) {
         return LocalCluster.run(folder, environment, List.of(command));
+    }
+
+    /** Runs in the cluster's folder, and must succeed. */
+    public void shell(String command) {
+        Result result = run(Map.of("FOLDER", folder.toString()), "sh", "-c", "cd \"$FOLDER\" && " + command);
+        assertThat(result.exit()).as(result.err()).isZero();
+    }
+
+    /** As user shunt. */
+    public Result shunt(String... arguments) {
+        var command = new ArrayList<>(List.of(LAUNCHER));
+        command.addAll(List.of(arguments));
+        command.addAll(List.of("--url", url("shunt")));
+        return run(environment(password()), command.toArray(String[]::new));
     }
 
     @Override

@@ -1,7 +1,5 @@
 package dev.shunt.gateway;
 
-import dev.shunt.codec.Codec;
-import dev.shunt.value.Since;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ClusterShape;
@@ -10,6 +8,7 @@ import dev.shunt.topology.Peer;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Traffic;
 import dev.shunt.transport.Transport;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -32,8 +31,15 @@ public final class RelayingTransport implements Transport {
 
     private static final Map<String, Endpoint<?, ?>> RELAYED = Stream.concat(
                     LoadFiles.endpoints().stream(),
-                    Stream.<Endpoint<?, ?>>of(ToWorker.OPEN_SCAN, ToWorker.NEXT_PAGE, ToWorker.CLOSE_SCAN, ToWorker.CANCEL_SCAN,
-                            ToWorker.FIND_KEYS, ToWorker.CHANGELOG_HEAD, ToWorker.OPEN_CHANGELOG, ToWorker.COPY_RUNS))
+                    Stream.<Endpoint<?, ?>>of(
+                            ToWorker.OPEN_SCAN,
+                            ToWorker.NEXT_PAGE,
+                            ToWorker.CLOSE_SCAN,
+                            ToWorker.CANCEL_SCAN,
+                            ToWorker.FIND_KEYS,
+                            ToWorker.CHANGELOG_HEAD,
+                            ToWorker.OPEN_CHANGELOG,
+                            ToWorker.COPY_RUNS))
             .collect(Collectors.toUnmodifiableMap(Endpoint::name, endpoint -> endpoint));
 
     record Relayed(NodeId to, String endpoint, byte[] request) {}
@@ -84,44 +90,43 @@ public final class RelayingTransport implements Transport {
                 .thenApply(reply -> Endpoint.encode(reply, endpoint.reply()));
     }
 
+    @Override
+    public NodeId self() {
+        return direct.self();
+    }
 
-@Override
-public NodeId self() {
-return direct.self();
-}
+    @Override
+    public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
+        direct.serve(endpoint, handler);
+    }
 
-@Override
-public <Q, R> void serve(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
-direct.serve(endpoint, handler);
-}
+    @Override
+    public <Q, R> void serveDirectly(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
+        direct.serveDirectly(endpoint, handler);
+    }
 
-@Override
-public <Q, R> void serveDirectly(Endpoint<Q, R> endpoint, Handler<Q, R> handler) {
-direct.serveDirectly(endpoint, handler);
-}
+    @Override
+    public Set<NodeId> silentPeers() {
+        return direct.silentPeers();
+    }
 
-@Override
-public Set<NodeId> silentPeers() {
-return direct.silentPeers();
-}
+    @Override
+    public String endpointOf(Peer peer) {
+        return direct.endpointOf(peer);
+    }
 
-@Override
-public String endpointOf(Peer peer) {
-return direct.endpointOf(peer);
-}
+    @Override
+    public boolean isRefusedBy(NodeId peer) {
+        return direct.isRefusedBy(peer);
+    }
 
-@Override
-public boolean isRefusedBy(NodeId peer) {
-return direct.isRefusedBy(peer);
-}
+    @Override
+    public Traffic trafficWith(NodeId peer) {
+        return direct.trafficWith(peer);
+    }
 
-@Override
-public Traffic trafficWith(NodeId peer) {
-return direct.trafficWith(peer);
-}
-
-@Override
-public long brokenConnections(NodeId peer) {
-return direct.brokenConnections(peer);
-}
+    @Override
+    public long brokenConnections(NodeId peer) {
+        return direct.brokenConnections(peer);
+    }
 }

@@ -1,9 +1,9 @@
 package dev.shunt.health;
 
-import dev.shunt.transport.TransportException;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
+import dev.shunt.transport.TransportException;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

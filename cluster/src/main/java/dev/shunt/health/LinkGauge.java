@@ -25,7 +25,7 @@ final class LinkGauge {
     LinkGauge(Transport transport, Supplier<List<NodeId>> nodes, LinkTrial trial, Duration tick, int ticksInWindow) {
         this.transport = transport;
         this.nodes = nodes;
-this.trial = trial;
+        this.trial = trial;
         span = tick.multipliedBy(2);
         rates = new MovingMedian(ticksInWindow);
     }
@@ -44,9 +44,9 @@ this.trial = trial;
         latestRate = Math.max(0, Math.max(sent, received));
         rates.add(latestRate);
         if (latestRate >= Throughput.NOTABLE_BYTES_PER_SECOND) {
-trial.beginOnce();
-}
-peak = Math.max(peak, Math.max(received, trial.bytesPerSecond()));
+            trial.beginOnce();
+        }
+        peak = Math.max(peak, Math.max(received, trial.bytesPerSecond()));
         return new Throughput(rates.median(), peak);
     }
 

@@ -40,7 +40,9 @@ final class LinkTrial {
         loop.await(
                 echoes.askOne(round, BYTES),
                 _ -> {
-                    long rate = 2_000_000_000L * BYTES / Math.max(1, loop.since(start).toNanos());
+                    long rate = 2_000_000_000L
+                            * BYTES
+                            / Math.max(1, loop.since(start).toNanos());
                     bytesPerSecond = Math.clamp(rate, bytesPerSecond, Throughput.AMPLE_BYTES_PER_SECOND);
                     runAgain(round);
                 },

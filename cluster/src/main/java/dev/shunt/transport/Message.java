@@ -2,8 +2,6 @@ package dev.shunt.transport;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import dev.shunt.codec.Codec;
-
 /**
  * What crosses a connection.
  *
@@ -54,7 +52,7 @@ record Message(Kind kind, int lane, long call, byte[] body) {
     }
 
     <T> T read(Class<T> type) {
-return Endpoint.decode(body, type);
+        return Endpoint.decode(body, type);
     }
 
     Message answer(Kind answerKind, byte[] answerBody) {

@@ -9,7 +9,6 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import java.time.Duration;
@@ -23,7 +22,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seven nodes with links of a gigabit, of which a skewed shuffle fills one or two. */
 class BusyLinkTest implements Observer {

@@ -4,12 +4,10 @@ import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Two nodes cannot reach each other, and both can reach the coordinator. */
 class CutLinkTest {

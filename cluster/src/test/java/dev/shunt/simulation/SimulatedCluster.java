@@ -1,6 +1,5 @@
 package dev.shunt.simulation;
 
-import dev.shunt.gateway.RelayingTransport;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
@@ -9,6 +8,7 @@ import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.gateway.EventDrivenGateway;
+import dev.shunt.gateway.RelayingTransport;
 import dev.shunt.health.Canaries;
 import dev.shunt.health.Capacity;
 import dev.shunt.health.Latencies;
@@ -226,8 +226,9 @@ final class SimulatedCluster implements Observer {
         Executor background = process.newPool(ofMillis(10));
         var replicas = new SimulatedReplicas(
                 world, () -> weather, process.newThread(), transport, disk(node), setup.hardware());
-var relaying = new RelayingTransport(transport, () -> state().shape().orElse(setup.shape()));
-var loadFiles = new LoadFiles(relaying, new SimulatedLoadDisk(world, () -> weather, disk(node), log::witness), background);
+        var relaying = new RelayingTransport(transport, () -> state().shape().orElse(setup.shape()));
+        var loadFiles = new LoadFiles(
+                relaying, new SimulatedLoadDisk(world, () -> weather, disk(node), log::witness), background);
         var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), relaying, loadFiles);
         var threads = new Worker.Threads(
                 process.newThread(),

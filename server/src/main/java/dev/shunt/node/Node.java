@@ -1,6 +1,5 @@
 package dev.shunt.node;
 
-import dev.shunt.gateway.RelayingTransport;
 import dev.shunt.batch.Sizes;
 import dev.shunt.change.Units;
 import dev.shunt.console.Console;
@@ -10,6 +9,7 @@ import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.engine.guard.Trail;
 import dev.shunt.gateway.Gateway;
+import dev.shunt.gateway.RelayingTransport;
 import dev.shunt.health.Canaries;
 import dev.shunt.health.LocalHardware;
 import dev.shunt.load.FolderLoadDisk;
@@ -125,10 +125,12 @@ public final class Node {
         var replicas = new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), Sizes.STANDARD, cores);
 
         replicas.startScrubbing(newestShape::get);
-var relaying = new RelayingTransport(transport, newestShape::get);
+        var relaying = new RelayingTransport(transport, newestShape::get);
         var loadFiles = new LoadFiles(relaying, new FolderLoadDisk(folder.loads()), background);
         var scratch = new Scratch(folder.scratch());
-        var gateway = new Gateway(incarnation, relaying,
+        var gateway = new Gateway(
+                incarnation,
+                relaying,
                 loadFiles,
                 memory.maxWriteBytes(),
                 new SpillSpace(folder.path()),

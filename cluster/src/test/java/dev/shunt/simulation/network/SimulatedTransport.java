@@ -195,7 +195,7 @@ public final class SimulatedTransport implements Transport {
                 || failure instanceof StorageException
                 || failure instanceof WorkFailure.DiskError
                 || failure instanceof IOException
-|| (failure instanceof TransportException && endpoint.name().equals("relay"))
+                || (failure instanceof TransportException && endpoint.name().equals("relay"))
                 || failure instanceof CancellationException;
         if (!expected) {
             throw new AssertionError(self() + " failed to handle " + endpoint.name(), failure);
