@@ -24,7 +24,7 @@ A voter asks the candidate that it has voted for before it stands, and that obje
 
 To double the timeout after each failed election was reasoned and not built: it wastes two or three rounds of 4 s, and slows the election after a split vote on fast disks.
 
-**Test.** `SlowVotesTest`.
+**Test.** `SlowVotesTest`. On three processes with a second added to every flush, the first write came 11.7 s after a kill of the coordinator. `b213ac10` had no coordinator after 73 s. Each was run once.
 
 **Cost.** Ratis has no setting for this, so `ElectionTimeouts` sets one of its private flags. A candidate that dies just after a vote costs its voters 0.5 s more.
 Beside `b213ac10`, whose nodes ignore the objection, the old limit may stay.
