@@ -87,6 +87,7 @@ If a heavy write comes during every catch-up, something has to give.
 | 300,000 sales | 25 s | 6.5 s | 0.5 s | 4.1 s |
 | The same, with a follower killed while it was behind | 29 s | 7.3 s | 0.8 s | 8.9 s |
 | 3,000,000 sales | 94 s | 21.6 s | 0.7 s | 4.6 s |
+| 1,500,000 sales; the coordinator killed twice, and all nodes once | 205 s | 14.7 s | 14.4 s, while all restarted | 4.6 s |
 | 600,000 sales, held and promoted | Ready in 27 s, promoted 24 s later | 6.7 s | 0.6 s | 4.6 s |
 | 300,000 sales at a share of 3%, in a rolling upgrade from `b213ac10`, beside a compiler | 41 s after level 5 | 8.0 s | 3.4 s | 13.4 s |
 

@@ -83,6 +83,41 @@ class HeavyWriteIT {
         }
     }
 
+    @Test
+    @Timeout(300)
+    void aHoldThatIsBehindShowsNoLiveRowsBesideAnother(@TempDir Path folder) throws Exception {
+        String label = "CREATE MATERIALIZED VIEW label AS SELECT '%s' AS word, count(*) AS n FROM sales;";
+        String trips = "CREATE MATERIALIZED VIEW trips AS SELECT count(*) AS n FROM visits;";
+        try (var started = LocalCluster.start(folder, 1, "--shards", "2", "--memory", "1g")) {
+            cluster = started;
+            cluster.apply(TABLES + label.formatted("live"));
+            try (Connection connection = cluster.connect(0)) {
+                sql = connection.createStatement();
+                insertSalesOfOneShop();
+                cluster.apply(TABLES + label.formatted("held") + SPEND, "--hold");
+                cluster.apply(TABLES + label.formatted("live") + trips, "--hold", "--overwrite");
+
+                // Its rest doubles with each such write, so a read soon meets it behind.
+                String answer;
+                do {
+                    answer = valueOrState("UPDATE shops SET region = region + 1; FLUSH", "SELECT word FROM held.label");
+                } while (answer.equals("held") || answer.equals("40001"));
+
+                assertThat(answer).isEqualTo("55000");
+                assertThat(valueOf("SELECT n FROM held.trips")).isEqualTo("0");
+            }
+        }
+    }
+
+    private String valueOrState(String write, String query) {
+        try {
+            sql.execute(write);
+            return valueOf(query);
+        } catch (SQLException error) {
+            return error.getSQLState();
+        }
+    }
+
     private void insertSalesOfOneShop() throws SQLException {
         sql.execute("INSERT INTO shops VALUES (1, 1)");
         for (int first = 0; first < SALES; first += 20_000) {

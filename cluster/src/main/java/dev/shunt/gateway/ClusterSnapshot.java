@@ -110,6 +110,11 @@ final class ClusterSnapshot implements Snapshot {
     }
 
     @Override
+    public Optional<Long> unreadyHoldOf(String name) {
+        return frontier.unreadyHolds().map(holds -> holds.get(name));
+    }
+
+    @Override
     public Optional<UnfinishedLoad> unfinishedLoad() {
         return frontier.interim()
                 .map(epoch -> new UnfinishedLoad(
@@ -118,12 +123,8 @@ final class ClusterSnapshot implements Snapshot {
                         Set.copyOf(epoch.unreadableIn(catalog())),
                         Set.copyOf(epoch.changedIn(catalog())),
                         frontier.beforeLoad()
-                                .map(before -> () -> new ClusterSnapshot(
-                                        transport,
-                                        new ToCoordinator.Frontier(before, leaders),
-                                        version,
-                                        pins,
-                                        isRead))));
+                                .map(before -> () ->
+                                        new ClusterSnapshot(transport, frontier.at(before), version, pins, isRead))));
     }
 
     @Override

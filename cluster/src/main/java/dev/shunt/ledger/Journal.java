@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -112,6 +113,22 @@ public record Journal(
                 .filter(current ->
                         current.migration().hold() && current.progress().finished())
                 .toList();
+    }
+
+    /** For the other holds that have begun: the names that they change in the schema {@code held}, each with its migration. */
+    public Map<String, Long> changedByHoldsOtherThan(List<Long> served) {
+        var claims = new TreeMap<Long, Claim>();
+        running.stream()
+                .map(RunningMigration::migration)
+                .filter(Migration::hold)
+                .forEach(hold -> claims.put(hold.id(), hold.claim()));
+        queue.entries().stream()
+                .filter(entry -> entry.submission().hold() && entry.restart().isPresent())
+                .forEach(hold -> claims.put(hold.id(), hold.claim()));
+        served.forEach(claims::remove);
+        var names = new TreeMap<String, Long>();
+        claims.forEach((id, claim) -> claim.footprint().changed().forEach(name -> names.put(Catalog.held(name), id)));
+        return names;
     }
 
     /** The definitions under which sources write, to fill the columns that running migrations add. */

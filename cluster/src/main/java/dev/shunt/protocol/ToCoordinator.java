@@ -99,14 +99,21 @@ public interface ToCoordinator {
      * @param leaders by shard, the node that has the published state
      * @param interim present if the publication is in the middle of a large load
      * @param beforeLoad the epoch that ended just before that load, unless a failover or a swap has left it behind
+     * @param unreadyHolds the names in the schema {@code held} that must not be read, as they lack the change of that migration
      */
     record Frontier(
             Publication publication,
             List<NodeId> leaders,
             Optional<Interim> interim,
-            Optional<Publication> beforeLoad) {
+            Optional<Publication> beforeLoad,
+            @Since(5) Optional<Map<String, Long>> unreadyHolds) {
         public Frontier(Publication publication, List<NodeId> leaders) {
-            this(publication, leaders, Optional.empty(), Optional.empty());
+            this(publication, leaders, Optional.empty(), Optional.empty(), Optional.empty());
+        }
+
+        /** For {@link #beforeLoad}, which serves the same holds. */
+        public Frontier at(Publication earlier) {
+            return new Frontier(earlier, leaders, Optional.empty(), Optional.empty(), unreadyHolds);
         }
 
         /** The store from which reads take this one's rows: its twin if it has one. */

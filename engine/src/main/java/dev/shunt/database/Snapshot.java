@@ -29,6 +29,11 @@ public interface Snapshot extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** For a name in the schema {@code held}: the migration that changes it, if that is being built or is catching up. */
+    default Optional<Long> unreadyHoldOf(String name) {
+        return Optional.empty();
+    }
+
     /** The stores that are not kept fresh at this point, oldest first. */
     List<SetAside> setAside();
 
@@ -68,6 +73,8 @@ public interface Snapshot extends AutoCloseable {
         return catalog().indexesOf(name).stream()
                 .filter(index -> freezeOf(name).isEmpty()
                         && freezeOf(index).isEmpty()
+                        && unreadyHoldOf(name).isEmpty()
+                        && unreadyHoldOf(index).isEmpty()
                         && setAside(index).isEmpty())
                 .filter(index -> unfinishedLoad()
                         .filter(load -> load.unreadable().contains(index))

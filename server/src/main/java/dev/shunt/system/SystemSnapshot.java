@@ -72,6 +72,11 @@ public final class SystemSnapshot implements Snapshot {
     }
 
     @Override
+    public Optional<Long> unreadyHoldOf(String name) {
+        return data.unreadyHoldOf(name);
+    }
+
+    @Override
     public Optional<Freeze> freeze() {
         return data.freeze();
     }

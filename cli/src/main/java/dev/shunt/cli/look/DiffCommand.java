@@ -2,6 +2,8 @@ package dev.shunt.cli.look;
 
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Problem;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
@@ -32,19 +34,24 @@ public final class DiffCommand implements Callable<Integer> {
     public Integer call() {
         try (AdminClient client = cluster.connect()) {
             Inspection.Subjects subjects = client.subjects();
-            if (subjects.holds().isEmpty()) {
+            List<Long> holds = holdsThatHaveBegun(client);
+            if (holds.isEmpty()) {
                 return refuse("No version is held yet. Build one with shunt apply --hold.");
             }
-            long held = migration.orElse(subjects.holds().getFirst());
-            if (!subjects.holds().contains(held)
-                    || (migration.isEmpty() && subjects.holds().size() > 1)) {
-                return refuse("The migrations that are held are %s. Name one of them with --migration."
-                        .formatted(subjects.holds()));
+            long held = migration.orElse(holds.getFirst());
+            if (!holds.contains(held) || (migration.isEmpty() && holds.size() > 1)) {
+                return refuse(
+                        "The migrations that are held are %s. Name one of them with --migration.".formatted(holds));
+            }
+            if (!subjects.holds().contains(held)) {
+                return refuseUnready(held);
             }
             List<Finding> findings =
                     options.run(client, InspectionApi.DIFF, changedBy(held, subjects, client), this::show);
             if (!client.subjects().holds().contains(held)) {
-                return refuse("Migration " + held + " was promoted or cancelled meanwhile.");
+                return holdsThatHaveBegun(client).contains(held)
+                        ? refuseUnready(held)
+                        : refuse("Migration " + held + " was promoted or cancelled meanwhile.");
             }
             long undecided = InspectionOptions.count(findings, Verdict.UNDECIDED);
             cluster.result(
@@ -53,6 +60,18 @@ public final class DiffCommand implements Callable<Integer> {
                             .formatted(InspectionOptions.count(findings, Verdict.DIFFERENT), undecided, held));
             return undecided > 0 ? Exit.UNDECIDED : Exit.DONE;
         }
+    }
+
+    private static List<Long> holdsThatHaveBegun(AdminClient client) {
+        return client.status().migrations().stream()
+                .filter(report -> report.hold() && (report.phase() == Phase.HELD || report.phase() == Phase.FILLING))
+                .map(MigrationReport::id)
+                .toList();
+    }
+
+    private int refuseUnready(long held) {
+        return refuse("Migration " + held
+                + " is being built or is catching up, and cannot be compared yet. See shunt status.");
     }
 
     /** The schema "held" has all that are held. They do not overlap, so each name is changed by at most one. */

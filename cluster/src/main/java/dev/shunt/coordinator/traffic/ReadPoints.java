@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -91,7 +92,12 @@ public final class ReadPoints {
         ClusterState state = term.state();
         Optional<Frontier> whole = Optional.of(state.published())
                 .filter(published -> isOf(published, generation))
-                .map(published -> new Frontier(withoutEndedHolds(published, state), generation.leaders()));
+                .map(published -> new Frontier(
+                        withoutEndedHolds(published, state),
+                        generation.leaders(),
+                        Optional.empty(),
+                        Optional.empty(),
+                        unreadyHolds(published, state)));
         Optional<Interim> beyond = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));
         Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state, generation) : whole;
@@ -112,7 +118,15 @@ public final class ReadPoints {
         return Optional.of(now)
                 .filter(_ -> isOf(now, generation)
                         && now.version() >= state.published().version())
-                .map(_ -> new Frontier(now, generation.leaders(), Optional.of(interim), before));
+                .map(_ -> new Frontier(
+                        now, generation.leaders(), Optional.of(interim), before, unreadyHolds(now, state)));
+    }
+
+    /** The schema {@code held} is made of the holds that are served, so it has the live definitions of what any other changes. */
+    private Optional<Map<String, Long>> unreadyHolds(Publication publication, ClusterState state) {
+        return publication.held().isEmpty() || term.shape().featureLevel() < 5
+                ? Optional.empty()
+                : Optional.of(state.journal().changedByHoldsOtherThan(publication.held()));
     }
 
     /** Nobody could get the layout of a hold that has ended, and reads must not have to wait for the next epoch. */

@@ -65,6 +65,12 @@ public final class ShardRead implements RowCursor {
         if (listed == null) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
         }
+        snapshot.unreadyHoldOf(name).ifPresent(migration -> {
+            throw new SqlException(
+                    SqlState.NOT_IN_PREREQUISITE_STATE,
+                    "\"%s\" cannot be read while migration %d is being built or is catching up; see shunt status"
+                            .formatted(name, migration));
+        });
         Optional<Freeze> freeze = snapshot.freezeOf(name);
         snapshot.setAside(name).filter(_ -> freeze.isEmpty()).ifPresent(group -> {
             throw group.errorFor(name);

@@ -36,6 +36,11 @@ interface SnapshotOver extends Snapshot {
     }
 
     @Override
+    default Optional<Long> unreadyHoldOf(String name) {
+        return base().unreadyHoldOf(name);
+    }
+
+    @Override
     default Optional<Freeze> freeze() {
         return base().freeze();
     }
