@@ -35,6 +35,9 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [State becomes visible more often than it becomes durable](write-amplification.md)
 
 ## The cluster
+- [A migration catches up after a heavy write](catching-up-after-a-heavy-write.md)
+- [One pool of memory for all clients](one-memory-pool.md)
+- [Mending a function without building all views again](mending-a-function.md)
 - [The coordinator's time is the median of the nodes' clocks](the-agreed-time.md)
 - [One log orders all writes and all decisions](one-log-for-all-writes.md)
 - [Shard replicas have no Raft groups of their own](one-log-and-no-shard-groups.md)
@@ -123,6 +126,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 ## Writes and sources
 - [A request acts only under a lease](leases-on-requests.md)
 - [Sources and sinks are a part of the migration](declarations-in-migrations.md)
+- [A Debezium source looks at its origin](looking-at-the-origin.md)
 - [The facts of the origin's catalog](facts-of-the-origins-catalog.md)
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
 - [Changes that a source's stream does not tell of](gaps-in-sources.md)
