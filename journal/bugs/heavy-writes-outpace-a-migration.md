@@ -41,5 +41,7 @@ A rare writer of the same table and size waits with the heavy one if it has had 
 
 **Fix.** The hidden state misses the write, and [catches up](../catching-up-after-a-heavy-write.md). A writer is kept out of the log only for a catch-up of over 4 s. That entry has the costs, and what is left.
 
-**Tests.** The four cases of `OutpacedTest` that were expected to fail, `SetAsideRebuildsTest.oneThatBeginsAgainEndsWithinItsWindow`, `FallingBehindTest`, and
-`HeavyWriteIT.aHoldCatchesUpWithOneAndDoesNotBeginAgain`. The window's case used to log six restarts by itself. It now makes six heavy writes.
+**Tests.** The four cases of `OutpacedTest` that were expected to fail, `SetAsideRebuildsTest.oneThatCatchesUpEndsWithinItsWindow`, `FallingBehindTest`, and
+`HeavyWriteIT.aHoldCatchesUpWithOneAndDoesNotBeginAgain`.
+
+**Left of K44.** A migration that must begin again all the same can still pass its window (`SetAsideRebuildsTest.oneThatBeginsAgainEndsWithinItsWindow`).

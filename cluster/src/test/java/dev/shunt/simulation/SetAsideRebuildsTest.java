@@ -196,7 +196,29 @@ class SetAsideRebuildsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A migration that has to begin again several times passes its window",
+            withExceptions = BrokenPromise.class)
     void oneThatBeginsAgainEndsWithinItsWindow() {
+        var budget = new Budget(Optional.of(50_000L), Optional.empty(), Optional.empty(), Optional.of(3e-4));
+        long id = begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget);
+        long windowEnds = world.now().toMillis() + 50_000;
+        for (int i = 0; i < 6; i++) {
+            world.runUntil(
+                    "its next try", Calm.PATIENCE, () -> journal().running(id).isPresent());
+            world.runFor(ofSeconds(5));
+            beginAgain(id);
+            world.runFor(ofMillis(400));
+        }
+
+        world.runUntil(
+                "its end", Calm.PATIENCE, () -> journal().history().find(id).isPresent());
+
+        promised(() -> assertThat(world.now().toMillis()).as("its end").isLessThan(windowEnds));
+    }
+
+    @Test
+    void oneThatCatchesUpEndsWithinItsWindow() {
         var budget = new Budget(Optional.of(50_000L), Optional.empty(), Optional.empty(), Optional.of(3e-4));
         long id = begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget);
         long windowEnds = world.now().toMillis() + 50_000;
