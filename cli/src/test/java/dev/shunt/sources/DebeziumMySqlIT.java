@@ -79,18 +79,18 @@ class DebeziumMySqlIT {
                 SET sql_mode = ''; INSERT INTO undated VALUES (1, '0000-00-00'); INSERT INTO keyless VALUES (1, 1);
                 ALTER TABLE keyless MODIFY v BIGINT;
                 CREATE TABLE typed (bytes BINARY(2), name VARCHAR(9) CHARSET latin1, at TIMESTAMP(3), n INT(5) ZEROFILL,
-                    price DECIMAL(9, 3), size ENUM('s', 'l'), opens TIME(2), born YEAR, ratio DOUBLE, doc JSON, flag BIT(1),
+                    price DECIMAL(9, 3), size ENUM('s', 'l'), opens TIME(2), born YEAR, ratio DOUBLE, doc JSON, flag BIT(1), share FLOAT,
                     PRIMARY KEY (size, bytes, name, at));
                 SET cte_max_recursion_depth = 2000;
                 INSERT INTO typed WITH RECURSIVE s (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 1100)
                 SELECT char(i % 250), concat(elt(i % 3 + 1, 'B', 'a', 'é''?'), i), '2020-01-01 00:00:00.5' + INTERVAL i SECOND, i,
                     i * 1.505, if(i > 50, 's', 'l'), '09:30:00.25', 1999, rand() * pow(10, i % 60 - 30),
-                    elt(i % 3, 'null', json_object('at', now(), 'n', json_array(1e10 * rand(), 1.50, ~0, 'é"'))), i % 2 FROM s""");
+                    elt(i % 3, 'null', json_object('at', now(), 'n', json_array(1e10 * rand(), 1.50, ~0, 'é"'))), i % 2, i / 10 FROM s""");
         connect.connect(connector, mysql);
         rig = new SourceRig(LocalCluster.start(own, 1));
-        rig.cluster.apply(SourceRig.REJECTS + graph + """
+        rig.cluster.apply(SourceRig.REJECTS + graph.replaceFirst("(rounded .*?, v) INT", "$1 FLOAT8") + """
                 CREATE TABLE typed (bytes TEXT, name TEXT, at TIMESTAMPTZ, n BIGINT, price NUMERIC(9, 2), size TEXT, opens TIME,
-                    born INT, ratio FLOAT8, doc JSONB, flag BOOLEAN, PRIMARY KEY (bytes, size, name, at));""");
+                    born INT, ratio FLOAT8, doc JSONB, flag BOOLEAN, share REAL, PRIMARY KEY (bytes, size, name, at));""");
     }
 
     @AfterParameterizedClassInvocation

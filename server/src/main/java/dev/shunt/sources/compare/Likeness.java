@@ -27,7 +27,7 @@ enum Likeness {
                 ? null
                 : switch (this) {
                     case EQUAL -> ofNumber(value);
-                    case AS_REALS -> ofNumber(new Real(((Double) value).floatValue()));
+                    case AS_REALS -> ofNumber(value instanceof Double wide ? new Real(wide.floatValue()) : value);
                     case AS_DOCUMENTS -> ofDocument(ValueText.format(value));
                 };
     }

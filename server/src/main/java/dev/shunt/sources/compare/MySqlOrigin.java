@@ -166,6 +166,10 @@ final class MySqlOrigin extends OriginServer {
                         ? Optional.of(new Form("%1$s", Optional.of("rtrim(?)")))
                         : printed.ofText(here);
             case "set" -> new Form("%1$s", Optional.empty()).when(isText);
+            case "float" ->
+                new Form("%1$s + 0e0")
+                        .loosely(Likeness.AS_REALS)
+                        .when(here == Type.Kind.REAL || here == Type.Kind.DOUBLE);
             case "double" -> printed.loosely(Likeness.EQUAL).when(here == Type.Kind.DOUBLE);
             case "bit(1)" -> new Form("%1$s + 0", Optional.empty()).when(here == Type.Kind.BOOLEAN);
             case "json" ->

@@ -40,6 +40,8 @@ final class OriginRows {
     /** Of the others, only whether they are NULL is compared. */
     private final Map<Integer, Form> forms = new HashMap<>();
 
+    private final Map<Integer, String> objections = new HashMap<>();
+
     private final List<String> quotedKey = new ArrayList<>();
     private final List<String> keyParameters = new ArrayList<>();
     private final String select;
@@ -78,12 +80,15 @@ final class OriginRows {
 
     /** Gives the expression for its text. */
     private String add(int column, Column there, boolean sendsBase64) {
-        server.objectionTo(there).ifPresent(why -> {
-            throw Halt.stopped("column %s of %s at the origin %s".formatted(there.name(), there.table(), why));
-        });
         String quoted = "t." + server.quote(there.name());
         Optional<Form> form = server.formOf(there.type(), kindOf(column).family(), sendsBase64);
         form.ifPresent(known -> forms.put(column, known));
+        server.objectionTo(there).ifPresent(why -> {
+            if (form.isEmpty()) {
+                throw Halt.stopped("column %s of %s at the origin %s".formatted(there.name(), there.table(), why));
+            }
+            objections.put(column, " (which " + why + ")");
+        });
         form.flatMap(Form::parameter)
                 .filter(_ -> target.keyColumns().contains(column))
                 .ifPresent(parameter -> {
@@ -91,6 +96,11 @@ final class OriginRows {
                     keyParameters.add(parameter);
                 });
         return form.map(known -> known.text().formatted(quoted)).orElseGet(() -> server.anyTextOf(quoted));
+    }
+
+    /** Its name, with a likely cause if its values differ. */
+    String describe(int column) {
+        return target.columnNames().get(column) + objections.getOrDefault(column, "");
     }
 
     private Type.Kind kindOf(int column) {

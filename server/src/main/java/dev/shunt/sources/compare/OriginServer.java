@@ -93,7 +93,7 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
     /** Says what to change, if the server's settings would lose changes. */
     abstract Optional<String> lossySetting() throws SQLException;
 
-    /** Says why this column cannot be followed, if it cannot. */
+    /** Says how the connector may change this column's values. It is then followed only if those can be compared. */
     abstract Optional<String> objectionTo(Column column);
 
     /** Fails if the user lacks a privilege that would be missed only later. */

@@ -170,7 +170,9 @@ final class Round {
                 .toList();
         return others.isEmpty()
                 ? ""
-                : ", in " + String.join(", ", landed.target().namesAt(others));
+                : ", in "
+                        + String.join(
+                                ", ", others.stream().map(origin::describe).toList());
     }
 
     private static byte[] encode(Row row) {
