@@ -67,7 +67,7 @@ A table that `b213ac10` has begun to fill in sight is finished in sight.
 - We first objected to `PARTIAL_JSON` only if a followed table had a JSON column. With it on, the comparison stopped a busy table that had none, and that looked like a false stop.
   It was not: MySQL then logs every update as a partial event, so Debezium loses the updates of all tables.
 - We first refused every `FLOAT` of MySQL's. That stopped a table whose values, such as 0.1, had all come through a snapshot whole. They are compared instead.
-- The first test of step 1 used a real connector under writes. With the watch disabled it failed only by its time limit. `ComparedRowsTest` plays the stream by hand instead.
+- The first test of step 1 used a real connector under writes. With the watch disabled it failed only by its time limit. `ComparedRowsTest` plays the stream by hand instead. That too passed without the watch at first, as the second reading found the row equal: the origin must always be a change ahead.
 
 ## Cost
 - A source is `retrying` while its origin is out of reach, though Kafka may have a backlog.

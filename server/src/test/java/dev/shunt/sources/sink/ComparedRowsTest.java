@@ -43,6 +43,7 @@ class ComparedRowsTest {
     private Runnable duringEachWait = () -> {};
     private boolean isOriginBehind;
     private int waits;
+    private int version;
 
     @BeforeEach
     void fillBoth() throws SQLException {
@@ -69,7 +70,7 @@ class ComparedRowsTest {
     @Test
     void norDoesOneThatHasChangedAgainWheneverTheStreamHasCaughtUp() throws InterruptedException {
         logged(7, -1);
-        duringEachWait = () -> logged(7, waits);
+        duringEachWait = () -> logged(7, ++version);
         compare();
         assertThat(waits).isPositive();
     }
@@ -77,7 +78,7 @@ class ComparedRowsTest {
     @Test
     void thatHidesNoOther() {
         logged(7, -1);
-        duringEachWait = () -> logged(7, waits);
+        duringEachWait = () -> logged(7, ++version);
         unlogged("UPDATE t SET v = 1 WHERE id = 2499");
         assertThatThrownBy(this::compare).hasMessageContaining("row (2499) of t has other values at the origin");
     }
@@ -158,6 +159,7 @@ class ComparedRowsTest {
             duringEachWait.run();
             backlog.forEach(ComparedRowsTest.this::land);
             backlog.clear();
+            duringEachWait.run();
             hasCaughtUp = true;
         }
 
