@@ -4,12 +4,14 @@ import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.List;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Two nodes cannot reach each other, and both can reach the coordinator. */
+/** Two nodes cannot reach each other, and both can reach a third. */
 class CutLinkTest {
     @Test
     void everyNodeStillServesReads() {
@@ -30,5 +32,24 @@ class CutLinkTest {
 
         assertThat(reads.get(coordinator.number())).isCompleted();
         promised(() -> assertThat(reads).allSatisfy(read -> assertThat(read).isCompleted()));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Probes are not relayed, so a node that cannot reach the coordinator stops serving",
+            withExceptions = BrokenPromise.class)
+    void alsoIfTheLinkIsToTheCoordinator() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId coordinator = cluster.log.leader().orElseThrow();
+        NodeId other = rehearsal.shardLeaderOtherThan(coordinator);
+        cluster.network.cut(coordinator, other);
+        cluster.network.cut(other, coordinator);
+        rehearsal.world.runFor(ofSeconds(30));
+
+        var read = cluster.member(other).client().read(false, Duration.ZERO, _ -> true);
+        rehearsal.world.runFor(Rehearsal.FRESHNESS);
+
+        promised(() -> assertThat(read).isCompleted());
     }
 }
