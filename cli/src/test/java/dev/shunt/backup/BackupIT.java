@@ -319,6 +319,22 @@ class BackupIT {
     }
 
     @Test
+    void aUserWhoWasDroppedBeforeTheRestoreIsRestored() throws Exception {
+        try (LocalCluster cluster = emptyCluster()) {
+            execute(cluster, "CREATE USER ana PASSWORD 'open sesame'");
+            cluster.apply("CREATE TABLE t (id INT PRIMARY KEY); GRANT SELECT ON t TO ana;");
+            List<List<String>> users = query(cluster, "SHOW USERS");
+            succeed(cluster.shunt("backup", backup()));
+            execute(cluster, "DROP USER ana");
+            cluster.apply("-- nothing", "--allow-data-loss", "--allow-mass-drop");
+
+            succeed(cluster.shunt("restore", backup()));
+
+            assertThat(query(cluster, "SHOW USERS")).isEqualTo(users);
+        }
+    }
+
+    @Test
     void aNameThatIsAUserHereAndARoleInTheBackupIsRefusedAndSoIsTheReverse() throws Exception {
         succeed(original.shunt("backup", backup()));
 

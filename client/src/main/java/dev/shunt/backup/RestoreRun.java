@@ -105,7 +105,7 @@ public final class RestoreRun {
         } else {
             apply(with(contents.graph(), marker));
         }
-        restoreUsers(earlier.isPresent());
+        restoreUsers();
         checkNotTakenOver();
         cluster.restoreSources(new Backup.RestoreSources(contents.sources(), contents.tables(), manifest.slots()))
                 .changes()
@@ -268,10 +268,10 @@ public final class RestoreRun {
     }
 
     /** Users that the cluster has already stay as they are, so whoever restores is not locked out halfway. */
-    private void restoreUsers(boolean resumes) throws Refused {
+    private void restoreUsers() throws Refused {
         Set<String> present = cluster.users().stream().map(UserApi.User::name).collect(Collectors.toSet());
         checkKindsOfUsers();
-        List<String> dropped = resumes ? cluster.droppedUsers() : List.of();
+        List<String> dropped = cluster.droppedUsers();
         List<Users.Account> groupsFirst = contents.users().stream()
                 .sorted(Comparator.comparing(user -> !user.group()))
                 .toList();

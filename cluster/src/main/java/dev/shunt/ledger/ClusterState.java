@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.admin.RestoreTable;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Catalog;
@@ -112,18 +113,32 @@ public record ClusterState(
 
     /** If the frontier has the new version's stores, reads turn to that at once. Otherwise they do with the next epoch. */
     Optional<ClusterState> swap(Step.Swap step) {
-        return journal.swap(step).map(swapped -> {
-            if (published.epoch().generation() != generation.number()
-                    || !journal.isReadableAt(published, step.migration(), swapped.live())
-                    || published.setAside().stream()
-                            .anyMatch(group -> group.freeze().isPresent())) {
-                return journalled(swapped);
-            }
-            long version = swapped.live().number();
-            Journal ended = swapped.readable(version, step.atMillis());
-            return new ClusterState(
-                    shape, users, placement, generation, checkpoint, ended.readAs(published, version), ended);
-        });
+        return journal.swap(step)
+                .map(swapped -> {
+                    if (published.epoch().generation() != generation.number()
+                            || !journal.isReadableAt(published, step.migration(), swapped.live())
+                            || published.setAside().stream()
+                                    .anyMatch(group -> group.freeze().isPresent())) {
+                        return journalled(swapped);
+                    }
+                    long version = swapped.live().number();
+                    Journal ended = swapped.readable(version, step.atMillis());
+                    return new ClusterState(
+                            shape, users, placement, generation, checkpoint, ended.readAs(published, version), ended);
+                })
+                .map(this::forgetDroppedNamesIfARestoreBegins);
+    }
+
+    /** A restore begins on an empty graph, so the grants to those names are gone. Those that it brings are to the backup's users. */
+    private ClusterState forgetDroppedNamesIfARestoreBegins(ClusterState next) {
+        return users.droppedNames().isPresent() && !isInRestore() && next.isInRestore()
+                ? next.replaceUsers(users.version(), new Users(users.version(), users.accounts()))
+                        .orElseThrow()
+                : next;
+    }
+
+    public boolean isInRestore() {
+        return RestoreTable.MARKER.nameIn(journal.live().sources()).isPresent();
     }
 
     /** Voids whatever the running generation has yet to publish or record. */

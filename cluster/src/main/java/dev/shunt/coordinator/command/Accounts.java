@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.command;
 
-import dev.shunt.admin.RestoreTable;
 import dev.shunt.admin.UserApi;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Step;
@@ -75,9 +74,7 @@ final class Accounts {
 
     private boolean isInRestore() {
         return term.shape().featureLevel() >= Users.DROPPED_NAMES_LEVEL
-                && RestoreTable.MARKER
-                        .nameIn(term.state().journal().live().sources())
-                        .isPresent();
+                && term.state().isInRestore();
     }
 
     private static SqlException changedMeanwhile() {
