@@ -1,4 +1,4 @@
-# After a vouch, a node that had stayed up served the lost graph and users (O2-1, O2-2, O2-5, O2-7)
+# After a vouch, a node that had stayed up served the lost graph and users (O2-1, O2-2, O2-5, O2-7, D2-3)
 
 **Found by** an independent test of the operator's tools (model-run).
 
@@ -10,7 +10,8 @@ Its subscribers kept a row that had been given up. After a lost `add-node`, the 
 **Fix.**
 - A gateway forgets its layout when terms or generations jump.
 - Of two answers about the users, one that was asked for after the other had come is the newer, whatever its version.
-- A coordinator that meets a list of nodes from the lost history raises its own list's version past it.
+- The version of the list of nodes goes on from the term, at level 5. Below that it is raised past each lost list that the coordinator meets. That alone was our first fix,
+  and a second test showed it to be too late: a returning node told the coordinator's node that it had been drained.
 - The rows that subscribers share no longer lead from one changelog's id to the next.
 - Loads' numbers go on from the term.
 

@@ -43,7 +43,11 @@ public record ClusterState(
     }
 
     Optional<ClusterState> reshape(ClusterShape next) {
-        if (next.version() != shape.map(ClusterShape::version).orElse(0L) + 1) {
+        boolean skips = shape.filter(now -> now.maySkipVersions()
+                        && now.version() < next.version()
+                        && now.renumbered(next.version()).equals(next))
+                .isPresent();
+        if (!skips && next.version() != shape.map(ClusterShape::version).orElse(0L) + 1) {
             return Optional.empty();
         }
         return Optional.of(

@@ -43,7 +43,9 @@ class VouchTest {
         vouch(rehearsal);
 
         assertThat(cluster.savedShapes.values()).containsOnly(cluster.shape());
-        assertThat(cluster.shape().version()).isEqualTo(lost.version() + 1);
+        assertThat(cluster.shape().version())
+                .as("above any that an absent node may bring")
+                .isGreaterThanOrEqualTo(ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH);
     }
 
     @Test

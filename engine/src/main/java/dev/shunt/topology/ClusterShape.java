@@ -147,6 +147,15 @@ public record ClusterShape(
         return new ClusterShape(name, shardCount, founders, version + 1, level, places);
     }
 
+    public ClusterShape renumbered(long later) {
+        return new ClusterShape(name, shardCount, founders, later, featureLevel, places);
+    }
+
+    /** Below that level, each version must follow the last. */
+    public boolean maySkipVersions() {
+        return featureLevel >= 5;
+    }
+
     public int replicaCount() {
         return Math.min(REPLICAS, staying().size());
     }

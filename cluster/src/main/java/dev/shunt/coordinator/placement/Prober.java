@@ -91,9 +91,11 @@ public final class Prober {
                     term.transport().call(node, ToWorker.SHAPE, term.shape()),
                     known -> {
                         beingTold.remove(node);
-                        if (wasGivenUp(known)) {
+                        ClusterShape shape = term.shape();
+                        long least = leastVersionBeside(known);
+                        if (shape.version() < least) {
                             var _ = term.append(new Step.Reshape(
-                                    term.shape().atFeatureLevel(term.shape().featureLevel())));
+                                    shape.renumbered(shape.maySkipVersions() ? least : shape.version() + 1)));
                         } else {
                             roster.told(node, incarnation, known);
                         }
@@ -102,11 +104,15 @@ public final class Prober {
         }
     }
 
-    /** A node takes only a higher version, so the ledger's must pass that of a shape which a vouch gave up. */
-    private boolean wasGivenUp(ClusterShape known) {
-        return term.followsAVouch()
-                && known.version() >= Math.max(1, term.shape().version())
-                && !known.equals(term.shape());
+    /** Nodes take the highest version from each other, so the ledger's must pass any that a vouch gave up, also on nodes that are still away. */
+    private long leastVersionBeside(ClusterShape known) {
+        ClusterShape shape = term.shape();
+        if (!term.followsAVouch()) {
+            return 0;
+        }
+        return Math.max(
+                shape.maySkipVersions() ? term.number() : 0,
+                known.version() == 0 || known.equals(shape) ? 0 : known.version() + 1);
     }
 
     private Probe probeFor(NodeId node) {
