@@ -1,89 +1,118 @@
 # The bugs of `b213ac10`, and those found since
 
 IDs such as U1 and K24 are those of the reports on `b213ac10`. Older files in this folder use the same letters for the findings at `40f579d`; [the journal's index](../README.md#bugs) lists those.
-IDs that begin with N, G or M are of later independent tests (model-run). The README's [known issues](../../README.md#known-issues) describe each open bug, and name its test.
+IDs that begin with N, G or M, or look like H2-1, are of later independent tests (model-run). The README's [known issues](../../README.md#known-issues) describe each open bug, and name its test.
 
 ## Open
+### Lost data, wrong answers and rights
+None of these has a test that is expected to fail, but for a part of K11.
+
 | Bugs | State |
 |---|---|
-| K4 to K8, I9; I4's zero dates, floats and arrays' bounds; K59 | Begun, on the branch `wip/origin`: a source looks at its origin. K4, K7 and I9 have no test yet, as they need a real MySQL |
-| N-S1, the rest of I2; a dbt source's table that no model read (the rest of M8) | Wrong answers that are not fixed, and have no test yet |
-| N-S3, N-S7, and N-S4 for PostgreSQL | [Needless stops](needless-stops-of-sources.md) that the fixes of I7, I6 and I2 brought. Those stay, as a wrong table was worse. No test yet |
-| N-R1: a restore that is given up as it is run again reports rows that it lacks | A narrow fix and its test wait on the branch `wip/restore` |
-| N-R2: one slow clock of three expires a changelog early, across two failovers | Not fixed, and no test. Of two clocks, `medianOf` takes the one nearer a stale time, and the guard against jumps dies with its coordinator |
-| S4, S5 and K14 at once | `LargeInputIT.soAreAllAtOnce` lost its node's connections in one CI run of three, probably as the shares add up to more than the smallest heap. It is disabled until that is mended |
+| K5 for PostgreSQL, K6, K7's unlogged writes, K8, and I4's zero dates and bounds | [Found only after the row has landed](what-no-record-tells.md). A change in a column of a rare type, or in a table whose key has one, [is never found](blind-spots-of-the-comparison.md) |
+| K11 | Not reached. The mutation run had been broken since the modules were split. Mended, it was stopped after 1,528 conditions, and had left 804 unnoticed, 199 of 419 in `reuse`. That is far more than [the last count](../last-premises.md), and we do not know why |
+| M8, M5, K54 | Narrow remainders, which their files name: [a dbt source's table](whose-table-a-dbt-source-leaves.md), [a forgotten rename](selected-grants-and-renames.md), [a view that a colleague created](fresh-checkout-replaced-an-edit.md). So has [an incremental filter in a macro](incremental-branch-went-live.md) |
 | K2 | A window of about a second stays after a client's own timeout. [No design can close it](../leases-on-requests.md) |
 | K3 | A start at which every first voter's folder is empty equals a real first start, so we see no further fix |
-| K9, K16, K49, K53, K54, D1, D3, O1, I1, I6, I15, N-C3, N-C4, N-C8, N-H3, N-O6 | Fixed in part. Each has a narrow remainder, which its file names. Only those of K9, D3 and N-O6 have a test |
-| K18, K25, K44 | Begun, on the branch `wip/outpaced` |
-| K17 | [Not fixed](what-outlasts-a-dropped-user.md). One of its three parts has a test |
-| R2 | [Not fixed](printed-times-are-refused.md): views share that reader, so the fix would rebuild every view at the upgrade |
+| K16, K17, D3, O1 | What happened under `b213ac10`, or what no survivor knows, was never recorded. A sole node whose disk is too full for a snapshot can still need its backup |
+| K49, K53 | A password goes unchecked to a node on loopback. Behind a proxy, a client can delay first logins |
+| I15, and the pool | One compressed record that is larger than the heap. The node's own work [is outside the pool](../one-memory-pool.md) |
+| L2-3 | [Unguarded below level 5](unready-hold-shows-live-rows.md) |
+
+### The rest
+| Bugs | State |
+|---|---|
+| K18, K25, K44, K36 | Fixed in part. What is left has a test that is expected to fail |
+| K24, K28, K30, K34, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
+| K45, W2, W3 | Thought over, with no fix written. Admitting every patch by its bulk cost would refuse most quick ones. A hold that stood still at its limit could not be read |
 | K37, A1 | Tried: 128 simulated stops redid no row, so there is no cause and no test |
 | K29, K35 | Not reached, and no test |
-| K11, K12, K19, K20, K23, K24, K26, K27, K28, K30 to K34, K36, K38 to K41, K42, K43, K45 to K48, A3, W2, W3 | Not reached. Each has a test that is expected to fail. Those of K11, K20, K34, K36, K41, K46, K47, W2 and A3 show only a part |
+| K12, K26, K27, K32, K33, K38 to K41, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K41, K46 and K47 show only a part |
+| O2-8, P2-5 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, and a small node refuses some long statements that it ran before |
 | T1 to T12, and the six older probes that cannot run | Not reached. Nor has the promise check been taught the new kinds of request |
 
-K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. This checkout had no unmerged branch of earlier work.
+K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. Nor is M10: a broken link may have led to a folder of definitions.
 
 ### Leads
-- Once, two voters had disputed ledgers, and the leader could not add the third back until it was restarted. That trigger, [a digest](digests-differ-between-releases.md), is gone.
-- A sink that is renamed after `reset-sink` stops. A plain `revert` is refused after a migration of only sources. A broken link to any file, even `README.md`, stops `apply` (M10).
-- Debezium's `event.converting.failure.handling.mode` is `warn` by default, which sends NULL, and is not demanded. A quiet MySQL source without heartbeats once said `fresh`.
-- A fill may keep a value of an asynchronous commit that the origin then loses. A change of `bytea_output` may double keys. `cleanup.policy` is read once in a run.
-- `INSERT ... SELECT` from a stopped view may conflict at every try. A hold may keep a failed view from being built again. A `DELETE` outside a load once waited 9.5 s.
-- An `is_incremental()` filter that does not read `this` is accepted. `--base` may pass over an edited seed behind a link. A conversion may mishandle a linked `log` or `shards`.
-- A restore skips a name that is a user here and a group in the backup. The scrub does not read the log. A source's lag goes by one node's clock.
+- A wiped founder of a cluster that had grown from one node to five deposed the coordinator three times. Eleven tries on three nodes did not repeat it.
+- Under hot rows and repeated `COPY`s of 150,000 rows, on overloaded cores, two migrations stayed at 99% for 150 s. A `DELETE` outside a load once waited 9.5 s.
+- A table in doubt with over 500 rejects may pass as equal to its origin. A keyless table is compared in one transaction, of 5 s for 150,000 rows. A key of `ENUM('a','A')` stops a source for nothing.
+  A quiet MySQL source without heartbeats once said `fresh`.
+- A repeated group of a pattern keeps stale captures. `a{01}` matches nothing. A sum of only `-0` is `0`. `to_timestamp` ignores `TZM` without `TZH`. A CSV's last value `\.`, with no newline, ends the data.
+- A sink that is renamed after `reset-sink` stops. A plain `revert` is refused after a migration of only sources. `--base` may pass over an edited seed behind a link.
+- A conversion may mishandle a linked `log` or `shards`. A stray `import/` folder may hide a node's data. The scrub does not read the log. A source's lag goes by one node's clock.
 
 ## What has been checked
 | Independent test (model-run) | Found |
 |---|---|
 | Of `b213ac10`: histories against all promises, clients and connectors, and operators' tools, for about 50 minutes each | 22 different bugs: N-H1 to N-H5, N-C1 to N-C9, N-O1 to N-O10. N-H4 is N-C8, and N-O2 is N-H3. U8's fix mends N-O7, and R1's N-O9 |
-| Of the fixes of merges, declarations and sinks | G1 to G10, four of them regressions |
-| Of the fixes of those | M1 to M9, five of them regressions |
-| Of the fixes of sessions and queries | Two fixes were incomplete (K2, N-H5), and three gave needless errors. All five are mended |
-| Of the fixes of sources | N-S1 to N-S7, five of them needless stops that the fixes brought |
-| Rolling upgrades from `b213ac10` under load, on three and five nodes, back, and forward again | Nothing |
+| Of the first fixes: merges, declarations, sinks, sessions, queries, sources and storage | 33, about half of them regressions: G1 to G10, M1 to M9, N-S1 to N-S7, N-R1, N-R2 and five in sessions |
+| Of `b2f03edc`: histories against all promises, the core, and operators' tools, for about 50 minutes each | 19: H2-1 to H2-6, V2-1 to V2-5, O2-1 to O2-8. All are fixed but V2-5, which is now a listed difference, and O2-8 |
+| Of the pool, rights, times and patterns | P2-1 to P2-8, five of them regressions |
+| Of looking at the origin | S2-1 to S2-10. The tester saw each pass afterwards |
+| Of large transactions and catching up | L2-1 to L2-3, one of them a regression |
+| Of restores, vouches and the upgrade | D2-1 to D2-3, one of them a regression |
 
-The last fixes, of M1 to M9, N-S2 to N-S6 and those five, have had no independent test. The JUnit tests of N-S2 to N-S6 were not run without their fixes; their probes were.
+No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of K23, K34, K36, K43, N-R1, N-R2, and the remainders of D1 and D3.
+Most new tests of sources were not run without their fixes. Nor were `CrowdedNodeIT`, `UpgradeIT`'s case of mended calls, the dbt filter's, D2-2's or D2-3's.
+Reading `cleanup.policy` again, checking a waiting load's copies again, and giving a node's number a new address have no test in the build.
 
-At `172e0ad5`, before those fixes, 35 of the 36 probes of lost data and wrong answers passed. A6's waits for a call that `apply` no longer makes; a copy that freezes the node at `CALL shunt.apply` was checked, and passes.
-Of the 41 probes of security and hangs, all but A3's and R2's passed. I4's probe of zero dates passes only because its connector is now refused. One case of the reports' probes needs `enable.time.adjuster=false`.
-`RandomAccessPathsTest` was clean on 500 new seeds, and the demo ended well. The random edits' 500 seeds were not run.
+Half an hour of uneven writes with kills gave no false stop of a source, for PostgreSQL and for MySQL with and without GTIDs. That was before the fixes of S2-1 to S2-10.
+Of the probes of sources, eight were run on this design, and pass; twenty were not. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
+MariaDB, a failover of the origin and large tables were not tried. Of the 23 probes of security, 22 passed and I15's did not run. A6's probe waits for a call that `apply` no longer makes; a checked copy passed.
 
-[The promise check](../promise-audit.md) ran only in part, on crowded cores. The referee's runs with faults were cut off before their verdicts. What the fixes cost in speed is not measured;
-one noisy run had a lone insert at 13.5 ms, from 9.9. At a load of 170, `ConversionWithAbsentNodesIT` and `ConversionOfDamagedFoldersIT` each ran out of their 45 s once, while still making progress.
+[The promise check's runs](../promise-audit.md) are recorded apart. What the fixes cost in speed is not measured.
 
 ### Tests that changed
-Someone who did not write them has read the changes to `MergeTest`, `GrantsIT`, `LedgerAuditTest`, `SubscribeIT`, `AddressesIT`, `OverlappingDeletesTest`, `CountedRowsTest`, `KafkaSourceIT`, `AbsentFieldsTest` and `SetAsideRebuildsTest`,
-and found them as strict or intended. So too for [three simulations that rested on luck](simulations-rested-on-luck.md), but for one check of a passing state in `RestartsTest`.
-**`SuspectDiskTest` now flips one bit of a sole voter's log, where it destroyed the segment.** Both cases should be kept.
-**`DebeziumCrashIT` has a narrower fault:** it no longer kills Connect while that has emptied its file of offsets. The case that replaces it has made-up records, and wants a real connector.
+The independent tests above read the changes to existing tests, and found these **weaker**:
+- `DebeziumOriginIT`'s four expected failures now pass with a stop after the wrong row has landed. One also accepts a stop for a restart.
+- `SuspectDiskTest.norIfItIsKilledAsThatTakesEffect` replaces an expected failure, and no longer covers a snapshot that cannot be written.
+- `CostlyLoadTest.aWriterThatWaitedForALoadHasTimeToRunAgainBeforeTheNext` has another workload, as its old write no longer waits.
+- `DebeziumCrashIT` no longer kills Connect while that has emptied its file of offsets. The case that replaces it has made-up records.
+
+`WriteAudit`, `ReadAudit`, `MigrationAudit`, `Outpacing` and `BufferedWritesTest` allow what writes beside loads and catching up now do. `DeleteLocksIT` replaces an expected failure on which PostgreSQL would hang too; nobody else has read it.
+[Three simulations rested on luck](simulations-rested-on-luck.md).
 
 The promise that the views' time never goes back (P31) now has an exception, for a time that most clocks call wrong. [Why](../the-agreed-time.md).
 
 ## Fixed
-Each file says what its fix cost, and what it left. The table above lists the remainders.
+Each file says what its fix cost, and what it left. The tables above list the remainders.
 
 - ["Update, or else insert" lost updates (N-H5)](missed-key-was-forgotten.md)
+- [A `COPY` of minutes took an admitted change past its window (K43)](load-passed-a-long-window.md)
+- [A change was never admitted while failovers kept ending its estimate (K23)](failovers-keep-a-change-from-admission.md)
 - [A comment in a table made CI's next edit a conflict (U6)](reworded-table-was-a-conflict.md)
+- [A connection's zone `IST` was Israel's](abbreviation-as-a-connections-zone.md)
 - [A conversion rolled back a migration for a view that it did not edit (N-O6)](conversion-rolled-back-a-migration.md)
+- [A cursor went on behind the rows of a FETCH that had failed (H2-5)](cursor-skipped-rows-after-an-error.md)
+- [A dbt model went live with its incremental filter](incremental-branch-went-live.md)
 - [A fresh checkout replaced a colleague's edit (K54, N-O10)](fresh-checkout-replaced-an-edit.md)
+- [A hold that was not ready showed the live rows in the schema `held` (L2-3)](unready-hold-shows-live-rows.md)
 - [A huge sum was sent in binary as nearly zero (S12)](binary-numeric-wraps.md)
+- [A lazy group matched greedily, and two smaller differences from PostgreSQL (V2-2 to V2-5)](lazy-group-was-greedy.md)
 - [A leader that knew that its ledger differed went on serving (K13)](diverged-leader-served.md)
 - [A missing semicolon stopped every node for good (U1)](unchecked-merge-stopped-the-cluster.md)
 - [A new sink wiped another's topic (C1, C8)](sink-takes-anothers-topic.md)
 - [A new user inherited the grants of a dropped one (K16)](grants-inherited-by-name.md)
 - [A part of a folder gave a right unasked, and revocations were lost (M1, M2, M5, M6, M9)](selected-grants-and-renames.md)
+- [A paused node ran the pipeline of a client that had closed behind a proxy (H2-3)](closed-pipeline-behind-a-proxy.md)
 - [A plain revert edited unrelated tables (U7)](plain-revert-edited-other-tables.md)
 - [A position of another history got the wrong error, or none (C10)](position-of-another-changelog.md)
 - [A prepared top five gave the wrong five (V2)](kept-plan-loses-its-order.md)
+- [A restore gave a role's grants to a user of the same name](restore-mixed-up-users-and-roles.md)
 - [A revoked user still committed (S3, A2)](revoked-user-committed.md)
 - [A right came back by a merge or a revert, or came unlisted (K15, K52, K51)](rights-came-back.md)
 - [A run that ended within a reading of the catalog left its source waiting](run-ends-within-a-reading.md)
 - [A second dbt source of one name turned the first one's models to an empty table (U3, N-O3)](dbt-source-lost-its-table.md)
+- [A small write waited for the whole of a large transaction (K24), or missed its rows (H2-4)](write-waited-for-a-load.md)
+- [A table that was added to a source filled in sight (K59)](added-table-fills-in-sight.md)
 - [A topic differed from its view while the sink said `streaming` (C2, C3, C9, C6)](topic-differs-from-its-view.md)
+- [A transaction failed because it was silent for five seconds after a `DELETE` (K42)](silent-delete-lost-its-lock.md)
+- [A view that was set aside waited for a migration that had stopped views, or for a hold (K31)](set-aside-view-waits-for-a-rebuild-or-hold.md)
+- [A write that waited was committed after its user had been dropped (H2-2, H2-6)](waiting-write-outlived-its-user.md)
 - [A write was acknowledged behind more loads than one shard can compute in time](acknowledged-behind-bulk-loads.md)
 - [After a saved plan on a base of b213ac10, shunt.toml could not be put back (M3)](saved-plan-outdates-an-old-base.md)
+- [After a vouch, a node that had stayed up served the lost graph and users (O2-1, O2-2, O2-5, O2-7, D2-3)](numbers-used-again-after-a-vouch.md)
 - [An editor's hidden folder brought back a deleted view (R1)](hidden-folders-were-read.md)
 - [An error hid that a user had been changed (S11)](error-after-a-change-of-users.md)
 - [An invalid graph went live, and its backup could not be restored (U2)](invalid-graph-went-live.md)
@@ -92,6 +121,7 @@ Each file says what its fix cost, and what it left. The table above lists the re
 - [Converting a long number could not be cancelled (S8)](long-numbers-cannot-be-cancelled.md)
 - [D1, K56: a load was acknowledged with too few copies](load-without-copies.md)
 - [D2, K3: `--first-start` founded a second cluster](first-start-founds-again.md)
+- [D2-2: a restore left out a user who had been dropped before it](restore-met-an-old-dropped-name.md)
 - [D3: after a vouch on a single node nothing could be read](vouch-on-one-node.md)
 - [D4: small writes to many tables filled the ledger's heap](recent-keys-fill-the-heap.md)
 - [D5: a first start deleted somebody's files](start-in-a-foreign-folder.md)
@@ -116,8 +146,14 @@ Each file says what its fix cost, and what it left. The table above lists the re
 - [I7, and NaN of I4: through Debezium, an array became NULL](debezium-large-arrays.md)
 - [K1: with five voters, a checkpoint could count on two disks](checkpoint-on-two-disks.md)
 - [K22: after kills of the connector, transfers never landed](transfers-missing-after-kills.md)
-- [K9, in part: MySQL's later transactions could land before the stop for its DDL](mysql-ddl-behind-transactions.md)
+- [K30: after a restart of all, nobody coordinated for a long time](long-replay-after-a-restart.md)
+- [K34: on a thin network, a node whose link was full was called slow](thin-links-were-called-slow.md)
+- [K36: one cut link stopped a node's serving](one-cut-link.md)
+- [K4 to K8, I4, I9: through Debezium, a table differed from its origin, and no record told](what-no-record-tells.md)
+- [K9: MySQL's later transactions could land before the stop for its DDL](mysql-ddl-behind-transactions.md)
 - [LIKE on a CHAR key found no rows, and verify agreed (V1)](like-on-a-char-key.md)
+- [Many kinds of large input at once ended a node (S4, S5, K14)](shares-add-up-to-more-than-the-heap.md)
+- [Many sources with a backlog ended the coordinator](many-sources-fill-the-heap.md)
 - [N-C1: a stop at a bad record dropped the records before it](stop-drops-held-records.md)
 - [N-C2, K58: reading a topic again deleted rows whose records were gone, or left them rounded](rows-whose-records-are-gone.md)
 - [N-C3: after a reset, a table that was added to the source lost its clients' rows](reset-takes-a-later-table.md)
@@ -127,9 +163,13 @@ Each file says what its fix cost, and what it left. The table above lists the re
 - [N-H1: an edit that began during a large load sent a live view back in time](edit-during-a-load-stops-live-views.md)
 - [N-H2: a CASE did not guard a formula of the date in a view with state](case-around-a-formula-of-the-time.md)
 - [N-H3, N-O8: three seconds of one wrong clock moved the views' time for good, and expired changelogs](one-wrong-clock.md)
+- [N-R1: a restore reported rows that it never loaded](restore-reports-rows-it-lacks.md)
+- [N-R2: one slow clock of three expired a changelog early](slow-clock-expired-changes.md)
 - [N-S2: a new column was filled before its mapping took effect](column-filled-before-its-mapping.md)
 - [N-S3 to N-S6: new checks stopped sources that had been right](needless-stops-of-sources.md)
+- [Nodes kept dying in the replay up to a view that was set aside (K19)](deaths-in-the-replay-to-a-freeze.md)
 - [O1: a restore that was run again undid acknowledged writes](writes-in-mid-restore.md)
+- [O2-3: a sink's reset, or many sinks, ended the coordinator](sinks-fill-the-heap.md)
 - [O2: a conversion waited for ever for a lost disk](conversion-with-two-voters.md)
 - [O3: a conversion hid all tables of a graph without views](conversion-without-views.md)
 - [O4: leaving a node that never starts out of `--peers` kept the cluster down](joiner-left-out-of-peers.md)
@@ -140,18 +180,25 @@ Each file says what its fix cost, and what it left. The table above lists the re
 - [One query's constants ended the node (S4)](constants-fill-the-heap.md)
 - [Parameters were read by the column types of an older version (S1)](parameters-read-by-old-types.md)
 - [Prepared writes, or CSV files with a stray quote, ended the node (K14, S5)](writes-fill-the-heap.md)
+- [Printed times were refused, and a time of day was taken for a zone (R2, V2-1)](printed-times-are-refused.md)
 - [Queries went on for clients that had hung up or stopped reading (S10, A5, S9)](work-outlived-its-client.md)
 - [Requests that had been given up landed on later ones (K2, A4)](given-up-requests-landed-later.md)
+- [S2-1 to S2-10: the first comparison with the origin had blind spots, and stopped for nothing](blind-spots-of-the-comparison.md)
 - [Seeds were passed over, cut short or trimmed (N-O1, N-O4)](seeds-were-misread.md)
 - [Some users could be created, and could not log in (S13, S14)](users-who-could-not-log-in.md)
 - [Sources vanished or never came, while their views said `fresh` (U4, A7, A6, U12, U11, C7, U13)](declarations-outside-the-journal.md)
+- [Subscribers and sinks got nothing during a large load (K28)](subscribers-waited-for-a-load.md)
 - [Subscribers took all of a node's memory for queries (C4, C5)](subscribers-take-the-memory-of-queries.md)
 - [The copies of a subquery kept different rows (V3)](ties-broken-twice.md)
 - [The guard of dbt sources looked at the wrong tables (M4, M8)](whose-table-a-dbt-source-leaves.md)
 - [The second rename of a table gave an empty one (U5)](second-rename-gave-an-empty-table.md)
+- [Three things outlasted a dropped user or a drained node (K17)](what-outlasts-a-dropped-user.md)
 - [Two `DELETE`s counted one row, and the slower then deleted a newer one (N-C8, H4)](delete-took-a-later-row.md)
+- [Two settings could change under a running source](settings-that-change-under-a-source.md)
 - [Under an Arabic or Persian locale, a restart lost the cluster (N-O5), and the C locale garbled names (U8)](digits-of-the-locale.md)
+- [Updates of a hot row failed each other beside a `COPY` into another table (A3)](hot-row-beside-a-load.md)
 - [Users were changed, and let in, by what a node remembered (S2, A8)](stale-users.md)
 - [`ON CONFLICT` overwrote and dropped rows of a table without a key (S6)](row-ids-came-too-late.md)
 - [`apply` hung in silence when the planner threw (V4)](planner-failure-hung-apply.md)
 - [`statement_timeout` ran out while the client was idle (S7)](timeout-while-idle.md)
+- [No coordinator was elected on slow disks (K20)](elections-on-slow-disks.md)
