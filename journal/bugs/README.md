@@ -5,7 +5,7 @@ IDs that begin with N, G or M, or look like H2-1, are of later independent tests
 
 ## Open
 ### Lost data, wrong answers and rights
-None of these has a test that is expected to fail, but for a part of K11.
+None of these has a test that is expected to fail, but for K49 and a part of K11.
 
 | Bugs | State |
 |---|---|
@@ -15,7 +15,7 @@ None of these has a test that is expected to fail, but for a part of K11.
 | K2 | A window of about a second stays after a client's own timeout. [No design can close it](../leases-on-requests.md) |
 | K3 | A start at which every first voter's folder is empty equals a real first start, so we see no further fix |
 | K16, K17, D3, O1 | What happened under `b213ac10`, or what no survivor knows, was never recorded. A sole node whose disk is too full for a snapshot can still need its backup |
-| K49, K53 | A password goes unchecked to a node on loopback. Behind a proxy, a client can delay first logins |
+| K49, K53 | A node on loopback is not checked; demanding that broke programs that give only a password, and was undone. Behind a proxy, a client can delay first logins |
 | I15, and the pool | One compressed record that is larger than the heap. The node's own work [is outside the pool](../one-memory-pool.md) |
 | L2-3 | [Unguarded below level 5](unready-hold-shows-live-rows.md) |
 
