@@ -75,7 +75,7 @@ A table that `b213ac10` has begun to fill in sight is finished in sight.
 - The origin serves two more connections, one of which reads for a tenth of the time. MySQL is reached with MariaDB's driver (LGPL), which serves both.
 
 ## Left
-- A round's progress is not saved, so a table whose round outlasts the time between restarts is never compared to its end.
+- The position has the origin's key up to which each round has got. A round that goes on from there cannot tell which rows here lie after it, so it finds none that the origin lacks.
 - Rare types, such as `timetz`, geometries and long bit strings, are compared only for NULL. A table with such a key is not compared.
 - A row that is wrong, and is written whole again before its turn, is never reported.
 - MariaDB has not been run.

@@ -16,3 +16,6 @@
 | S2-9, S2-10 | After the fix of S2-1, a repeated grant on the schema stopped a table with a rare type, and a new grant excused its renaming | It changes no right, and so looked like a renaming | Only the table's own trace needs all columns |
 
 **Tests.** `DebeziumCatalogIT.aColumnThatCannotBeComparedPassesOnlyIfHarmlessDdlExplainsTheDoubt`; `DebeziumMySqlIT.aTableWithoutAKeyIsComparedTooThoughARowWasRejected` and `soIsOneWithAKeyOfBytesTextAndATime`; `ComparedRowsTest.norAValueOfItsOwnThatEachChangeLeavesOut`; `DebeziumMySqlIT.norAfterSuchAStatementWithAJoin` and `aLoginMustSeeEveryFollowedColumn`; `DebeziumCatalogIT.aRowThatWasRejectedForItsKeyComesOnceThatIsWidened`.
+
+A later reading (model-run) found two more. A table in doubt passed if over 500 of its rows had been rejected, as every row then counts as stale: it now stops the source.
+And restarts could keep a round from ever reaching a large table's end: it now goes on where it was. `ComparedRowsTest` shows both.

@@ -64,16 +64,19 @@ class DebeziumOriginIT {
         capture("skipped", "(id INT PRIMARY KEY)", Map.of());
         follow(connect.addressOf(name));
 
-        connect.stop(name);
-        origin.execute("INSERT INTO skipped VALUES (2)");
-        connect.advance(name, Long.parseLong(origin.value("SELECT pg_current_wal_insert_lsn() - '0/0'")));
-        connect.resume(name);
-        connect.awaitStreaming(name, origin);
+        int id = 2;
+        skipAnInsertion(id);
+        // A restart that happens to fall within a heartbeat stops the source for another reason, and so shows nothing.
+        while (id < 5 && rig.status(name).detail().contains("started again within")) {
+            connect.takeAnotherSnapshot(name, origin, "");
+            connect.awaitStreaming(name, origin);
+            rig.admin.resetSource(name);
+            rig.awaitSame(origin, "TABLE skipped ORDER BY id");
+            skipAnInsertion(++id);
+        }
 
-        // Any restart of the connector may happen to fall within a heartbeat, which stops the source sooner.
-        rig.await(name, State.STOPPED, "");
         assertThat(rig.status(name).detail())
-                .containsAnyOf("row (2) of skipped is at the origin, but was never sent", "started again within");
+                .contains("row (%d) of skipped is at the origin, but was never sent".formatted(id));
     }
 
     @Test
@@ -128,6 +131,15 @@ class DebeziumOriginIT {
 
         follow(connect.addressOf(name));
         assertThat(rig.status(name).changes()).isEqualTo(2);
+    }
+
+    private void skipAnInsertion(int id) {
+        connect.stop(name);
+        origin.execute("INSERT INTO skipped VALUES (" + id + ")");
+        connect.advance(name, Long.parseLong(origin.value("SELECT pg_current_wal_insert_lsn() - '0/0'")));
+        connect.resume(name);
+        connect.awaitStreaming(name, origin);
+        rig.await(name, State.STOPPED, "");
     }
 
     private void capture(String table, String definition, Map<String, String> settings) {

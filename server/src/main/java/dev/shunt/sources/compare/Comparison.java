@@ -62,7 +62,7 @@ public final class Comparison implements AutoCloseable {
             // Or frequent restarts would keep the last tables from ever having their turn.
             Collections.shuffle(order);
             while (true) {
-                boolean areAllEqual = true;
+                boolean areAllEqual = tables.areAtTheirBeginnings();
                 for (OriginTables.Table table : order) {
                     areAllEqual &= compare(table, waits);
                 }

@@ -30,6 +30,7 @@ import java.util.stream.Stream;
 /** Reads one table at the origin, and puts its rows and those here into one form. */
 final class OriginRows {
     private static final ByteBuffer UNREADABLE = ByteBuffer.allocate(1);
+    private static final int LONGEST_PLACE = 1_000;
 
     private final OriginServer server;
     private final Target target;
@@ -151,6 +152,17 @@ final class OriginRows {
             var values = new Object[target.columns().size()];
             taker.accept(parseInto(values, texts).isEmpty() ? digestOf(values) : UNREADABLE);
         });
+    }
+
+    /** Where the ranges have got. Empty if that is too long to be written with every commit. */
+    List<String> place() {
+        return last.stream().mapToInt(String::length).sum() <= LONGEST_PLACE ? last : List.of();
+    }
+
+    /** False if that is no {@link #place} in this table. */
+    boolean goOnAfter(List<String> place) {
+        last = place.size() == quotedKey.size() ? place : List.of();
+        return !last.isEmpty();
     }
 
     /** Gives up to so many more rows, in the order of the origin's key. False once there are no more. */

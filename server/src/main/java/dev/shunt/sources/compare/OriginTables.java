@@ -5,7 +5,9 @@ import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.TableRows;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -39,8 +41,15 @@ public final class OriginTables {
     private final Connector connector;
     private final SourceSpec.Login login;
     private final List<Table> tables;
+    private final Map<String, List<String>> places;
 
     public OriginTables(Connector connector, List<Table> tables) {
+        this(connector, tables, new HashMap<>());
+    }
+
+    /** @param places by topic, the origin's key up to which a round has got. It goes on from those, and keeps them up to date */
+    public OriginTables(Connector connector, List<Table> tables, Map<String, List<String>> places) {
+        this.places = places;
         this.connector = connector;
         this.tables = tables;
         login = connector.login;
@@ -92,12 +101,18 @@ public final class OriginTables {
                     if (waits.isOriginBehind()) {
                         throw Halt.retrying(IS_BEHIND);
                     }
+                    places.clear();
                     pace.awaitMore();
                 }
             }
         } catch (SQLException e) {
             throw haltFor(e);
         }
+    }
+
+    /** False while the next round of some table would leave out its beginning. */
+    boolean areAtTheirBeginnings() {
+        return places.isEmpty();
     }
 
     List<Table> all() {
@@ -137,6 +152,12 @@ public final class OriginTables {
         TableRows here = table.rows;
         if (table.need != Need.NOTHING) {
             there.requireAllColumns();
+            if (here.stale().isFull(here.target().id())) {
+                throw table.stop.apply(
+                        "%s, and too many rows of %s were rejected to compare it with the origin; mend their cause, %s"
+                                .formatted(
+                                        table.doubt.orElseThrow(), here.target().name(), connector.remedy));
+            }
             there.describeUncompared()
                     .filter(_ -> table.need == Need.VALUES || !there.isComparable())
                     .ifPresent(blind -> {
@@ -151,7 +172,10 @@ public final class OriginTables {
         try {
             Verdict verdict = here.target().hasRowId()
                     ? new KeylessRound(here, there, waits).run()
-                    : new Round(here, there, waits).run();
+                    : new Round(here, there, waits)
+                            .run(
+                                    places.getOrDefault(table.topic, List.of()),
+                                    key -> places.compute(table.topic, (_, _) -> key.isEmpty() ? null : key));
             return switch (verdict) {
                 case Verdict.Equal _ -> true;
                 case Verdict.OriginBehind _ -> false;

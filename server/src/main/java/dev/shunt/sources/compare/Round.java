@@ -14,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Consumer;
 
 /**
  * Compares one table with its origin's, once. The two are read at different times, so a key whose rows differ is only a suspect. It
@@ -22,6 +23,7 @@ import java.util.Optional;
 final class Round {
     private static final int RANGE_ROWS = 1_000;
     private static final int MOST_SUSPECTS = 2_000;
+    private static final int RANGES_BETWEEN_PLACES = 50;
     private static final byte[] TICKED_OFF = {};
 
     private record Difference(Row suspect, Optional<Row> here, Optional<Row> there) {}
@@ -37,7 +39,13 @@ final class Round {
         this.waits = waits;
     }
 
-    Verdict run() throws SQLException, InterruptedException {
+    /**
+     * @param after where an earlier round was cut short, if one was. Only the origin's rows after it are then looked at
+     * @param reached is told such places, and an empty one at the end
+     */
+    Verdict run(List<String> after, Consumer<List<String>> reached) throws SQLException, InterruptedException {
+        boolean isWhole = !origin.goOnAfter(after);
+        int ranges = 0;
         try (ScratchMap here = landed.scratchMap()) {
             landed.forEach(values -> {
                 Row row = origin.rowOf(values);
@@ -47,10 +55,15 @@ final class Round {
             for (boolean hasMore = true; hasMore && found instanceof Verdict.Equal; ) {
                 waits.rest();
                 hasMore = origin.nextRange(RANGE_ROWS, row -> tickOff(row, here));
-                found = suspects.size() < MOST_SUSPECTS ? found : checkSuspects();
+                if (++ranges % RANGES_BETWEEN_PLACES == 0 || suspects.size() >= MOST_SUSPECTS || !hasMore) {
+                    found = checkSuspects();
+                    if (found instanceof Verdict.Equal) {
+                        reached.accept(hasMore ? origin.place() : List.of());
+                    }
+                }
             }
             for (var entry = here.ceiling(new byte[0]);
-                    entry != null && found instanceof Verdict.Equal;
+                    isWhole && entry != null && found instanceof Verdict.Equal;
                     entry = here.ceiling(Arrays.copyOf(entry.getKey(), entry.getKey().length + 1))) {
                 decode(entry.getKey(), entry.getValue()).ifPresent(suspects::add);
                 found = suspects.size() < MOST_SUSPECTS ? found : checkSuspects();

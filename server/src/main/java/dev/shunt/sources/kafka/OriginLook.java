@@ -18,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
 /** What one run of a source does with the login to its origin. It can lack one only until all nodes have been upgraded. */
@@ -29,14 +30,18 @@ final class OriginLook implements AutoCloseable {
     record Seen(
             Optional<BinlogWatch.Mark> binlog,
             Map<String, PostgresCatalog.Stamps> stamps,
-            Map<String, String> narrowKeys) {
-        static final Seen NOTHING = new Seen(Optional.empty(), Map.of(), Map.of());
+            Map<String, String> narrowKeys,
+            Optional<Map<String, List<String>>> comparedUpTo) {
+        static final Seen NOTHING = new Seen(Optional.empty(), Map.of(), Map.of(), Optional.empty());
     }
 
     private final Optional<OriginTables.Connector> origin;
     private final Sink sink;
     private final Map<String, String> connector;
     private final List<OriginTable> tables;
+    /** By topic. It is shared with the thread of {@link #rounds}. */
+    private Map<String, List<String>> comparedUpTo = new ConcurrentHashMap<>();
+
     private Optional<BinlogWatch> binlog = Optional.empty();
     private Optional<StampWatch> stamps = Optional.empty();
     private Optional<Comparison> rounds = Optional.empty();
@@ -56,6 +61,8 @@ final class OriginLook implements AutoCloseable {
 
     /** Checks the origin's settings and catalog, before anything lands. */
     void begin(Seen start) {
+        start.comparedUpTo.ifPresent(comparedUpTo::putAll);
+        comparedUpTo.keySet().retainAll(sink.record().spec().tables().values());
         requireLogin();
         origin.ifPresent(known -> {
             landedTables(known).check();
@@ -85,7 +92,10 @@ final class OriginLook implements AutoCloseable {
         tables.forEach(table -> table.narrowKey()
                 .ifPresent(types -> narrowKeys.put(table.topic().name(), types)));
         return new Seen(
-                binlog.flatMap(BinlogWatch::mark), stamps.map(StampWatch::seen).orElse(Map.of()), narrowKeys);
+                binlog.flatMap(BinlogWatch::mark),
+                stamps.map(StampWatch::seen).orElse(Map.of()),
+                narrowKeys,
+                Optional.of(Map.copyOf(comparedUpTo)));
     }
 
     /** Compares these tables, as the next commit would leave them, on the reader's thread. It halts the source if one differs. */
@@ -133,6 +143,7 @@ final class OriginLook implements AutoCloseable {
         ofAFill.ifPresent(Comparison::close);
         rounds = Optional.empty();
         ofAFill = Optional.empty();
+        comparedUpTo = new ConcurrentHashMap<>();
     }
 
     @Override
@@ -160,7 +171,8 @@ final class OriginLook implements AutoCloseable {
                 known,
                 tables.stream()
                         .map(table -> lastingly(sink.landedRows(table.target(), false), Optional.empty(), Need.NOTHING))
-                        .toList());
+                        .toList(),
+                comparedUpTo);
     }
 
     /** A copy has not landed, and is tried again: a new snapshot or another definition may mend it. */

@@ -1,7 +1,9 @@
 package dev.shunt.sources.sink;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
@@ -11,6 +13,7 @@ import dev.shunt.sources.compare.LogEnd;
 import dev.shunt.sources.compare.OriginTables;
 import dev.shunt.sources.compare.Pace;
 import dev.shunt.sources.compare.StreamProgress;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.Postgres;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -28,6 +31,7 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares rows with a real PostgreSQL's. The stream is played by hand: it brings changes only while the comparison waits for it. */
 class ComparedRowsTest {
@@ -38,6 +42,10 @@ class ComparedRowsTest {
     private final Map<Object, Object[]> here = new HashMap<>();
     private final List<KeyWatch> watches = new ArrayList<>();
     private final Deque<Object[]> backlog = new ArrayDeque<>();
+    private final Map<String, List<String>> places = new HashMap<>();
+    private OriginTables.Need need = OriginTables.Need.NOTHING;
+    private StaleRows stale = StaleRows.NONE;
+    private int restsLeft = Integer.MAX_VALUE;
     private String url;
     private Connection origin;
     private Runnable duringEachWait = () -> {};
@@ -113,13 +121,43 @@ class ComparedRowsTest {
         assertThatThrownBy(this::compare).hasMessageContaining("lacks transactions that the connector has sent");
     }
 
+    @Test
+    void aTableInDoubtDoesNotPassForHavingTooManyRejects() {
+        for (int id = 1; id <= 500; id++) {
+            stale = stale.with(target.delete(row(id, 0)));
+        }
+        need = OriginTables.Need.VALUES;
+        unlogged("UPDATE t SET v = 1 WHERE id = 2499");
+        assertThatThrownBy(this::compare).hasMessageContaining("too many rows of t were rejected");
+    }
+
+    @Test
+    void aRoundThatIsCutShortGoesOnWhereItWas() {
+        unlogged("INSERT INTO t SELECT generate_series(2501, 70000), 0; UPDATE t SET v = 1 WHERE id = 69999");
+        for (int id = 2501; id <= 70_000; id++) {
+            land(row(id, 0));
+        }
+        restsLeft = 60;
+        assertThatThrownBy(this::compare).hasMessage("cut short");
+        restsLeft = 60;
+        assertThatThrownBy(this::compare).hasMessageContaining("row (69999) of t has other values");
+    }
+
+    @Test
+    @ExpectedToFail(value = "of a rare type, only NULL is compared", withExceptions = BrokenPromise.class)
+    void aValueOfARareTypeIsComparedToo() {
+        unlogged("ALTER TABLE t ALTER v TYPE OID; UPDATE t SET v = 1 WHERE id = 7");
+        Throwable stop = catchThrowable(this::compare);
+        promised(() -> assertThat(stop).isNotNull());
+        assertThat(stop).hasMessageContaining("row (7) of t has other values");
+    }
+
     private void compare() throws InterruptedException {
         SourceSpec.Login login = Json.read(
                 Json.write(Map.of("url", url.substring("jdbc:".length(), url.indexOf('?')), "user", "postgres")),
                 SourceSpec.Login.class);
-        var table = new OriginTables.Table(
-                new Rows(), "public.t", Optional.empty(), OriginTables.Need.NOTHING, Halt::stopped);
-        new OriginTables(new OriginTables.Connector(login, name -> name, true, "start over"), List.of(table))
+        var table = new OriginTables.Table(new Rows(), "public.t", Optional.of("it is in doubt"), need, Halt::stopped);
+        new OriginTables(new OriginTables.Connector(login, name -> name, true, "start over"), List.of(table), places)
                 .prove(new Stream(), false);
     }
 
@@ -150,6 +188,9 @@ class ComparedRowsTest {
 
         @Override
         public void rest() {
+            if (--restsLeft == 0) {
+                throw Halt.restarting("cut short");
+            }
             hasCaughtUp = false;
         }
 
@@ -197,7 +238,7 @@ class ComparedRowsTest {
 
         @Override
         public StaleRows stale() {
-            return StaleRows.NONE;
+            return stale;
         }
 
         @Override
