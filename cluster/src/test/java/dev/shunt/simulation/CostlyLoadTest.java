@@ -41,6 +41,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -615,7 +616,7 @@ class CostlyLoadTest {
         pointOf(later);
     }
 
-    /** Its first try meets a conflict, and it can read the row again only once the load has been computed. */
+    /** Its deletion waits, as both loads delete the row too. */
     @Test
     void aWriterThatWaitedForALoadHasTimeToRunAgainBeforeTheNext() {
         CommitPoint first = costlyReloadOfEvenKeys(ALWAYS_LARGE_ROWS + 100);
@@ -625,6 +626,34 @@ class CostlyLoadTest {
         awaitReadable(first);
 
         awaitInTime(client().write(basis, row));
+        awaitInTime(next);
+    }
+
+    /** The audit checks that each increment follows the last, so the second load must come after the update. */
+    @Test
+    void soHasAnUpdateThatWaitedAndThenMetAConflict() {
+        Client.Reading before = await(client().read(true, Duration.ZERO, "counters"::equals));
+        int count = before.rows().get("counters").stream()
+                .filter(row -> row.getFirst() == 1)
+                .mapToInt(List::getLast)
+                .sum();
+        IntFunction<CompletableFuture<Outcome>> loadWithCount = value -> {
+            var rows = new ArrayList<>(orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100));
+            rows.add(put("counters", 1, value));
+            return client().load(basis, rows);
+        };
+        chargeForRows();
+        CommitPoint first = pointOf(loadWithCount.apply(count + 1));
+        CompletableFuture<Outcome> next = loadWithCount.apply(count + 3);
+
+        CompletableFuture<Outcome> update = client().write(before, List.of(put("counters", 1, count + 1)));
+        world.runFor(Rehearsal.FRESHNESS);
+        assertThat(update).isNotDone();
+        assertThat(await(update)).isEqualTo(new Outcome.Conflict());
+        awaitReadable(first);
+        Client.Reading after = awaitInTime(client().read(true, Duration.ZERO, "counters"::equals));
+        assertThat(awaitInTime(client().write(after, List.of(put("counters", 1, count + 2)))))
+                .isInstanceOf(Outcome.Committed.class);
         awaitInTime(next);
     }
 
