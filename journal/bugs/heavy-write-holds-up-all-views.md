@@ -39,6 +39,10 @@ are left. And time was sampled every 2 ms, so among many readers a cheap one cou
 (`NodeLimitTest.aTransactionIsStoppedBeforeAllItsViewsTogetherHaveTakenTenSeconds`). A limit on their sum could blame only those that have run, and each such failure costs the limit again.
 The fix for that is to compute a small transaction in slices with other writes between them, as for a large load.
 
+We tried that limit all the same (K26): 8 s for all of a transaction's stores on one shard. The test passes with it, but a real node gets worse. With a chain of 30 views that each hash 10 kB
+for a row, one transaction of 18,000 rows left another table 14.4 s behind at `b213ac10`, in one run. With the limit it was 18.8 s in two runs, and all 30 views were set aside,
+as the epoch ran into it twice before that was decided. So it was not kept.
+
 K6's own probe once left another table 10.6 s behind, on three cores of an overloaded machine. At 118a1670 it was 6.7 s on three cores, in one run. Its `COPY` is applied in slices, so the fix above is not the reason.
 A part of a load is sized by the time that the last one took, for at most 2 s. If other work then takes five sixths of the processors, it holds up all other writes for over 10 s
 (`CostlyLoadTest.andThoughOtherWorkTakesMostOfTheProcessorsMeanwhile`). Smaller parts would only move that factor.
