@@ -14,6 +14,6 @@ To adopt the replicas' later checkpoint was not chosen: the lost entries may hav
 **What is left.** Only a backup helps a log that was damaged under `b213ac10`, or while the disk was too full for a snapshot. The files are deleted then all the same, or the disk would stay full.
 
 **Tests.** `SuspectDiskTest.damageTakesASoleVoterBackNoFurtherThanItsLastCheckpoint` and `norIfItIsKilledAsThatTakesEffect`, each with one flipped bit and with a whole segment lost.
-The second replaces a test that forbade any snapshot and still asked for the damaged entries, of which no copy could then exist.
+The second replaces a test that forbade any snapshot and still asked for the damaged entries, of which no copy could then exist. `norIfItsSnapshotCannotBeWritten` shows what is left, and is expected to fail.
 
 **Cost.** On a single node, each checkpoint costs a snapshot of the ledger, and the next waits for that. That was not measured under load.

@@ -2,18 +2,25 @@ package dev.shunt.log;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.shunt.log.raft.LogMessages;
 import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Transport;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SuspectDiskTest {
@@ -296,6 +303,64 @@ class SuspectDiskTest {
 
             assertThat(rig.ledger(rig.leader()).numbers()).hasSize(10);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "The files of the checkpoint before are deleted even if no snapshot can be written",
+            withExceptions = AssertionError.class)
+    void norIfItsSnapshotCannotBeWritten() throws IOException {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            rig.writeLittle();
+            Path obstacle = Files.createFile(rig.diskOf(0).resolve("snapshots"));
+            rig.ledger(0).checkpoint();
+            boolean mayDelete = catchThrowable(rig.log(0)::awaitSnapshotOfLastCheckpoint) == null;
+            rig.stop(0);
+            Files.delete(obstacle);
+            vouchForARottenLog(rig, false);
+
+            assertThat(rig.ledger(rig.leader()).numbers()).hasSizeGreaterThanOrEqualTo(mayDelete ? 10 : 0);
+        }
+    }
+
+    @Test
+    void aWipedFounderDoesNotTakeItselfForTheOnlyVoterAgain() throws IOException {
+        try (var rig = new LogRig(folder, 3, 1)) {
+            rig.writePastSnapshots();
+            rig.moveVoters(0, 1, 2);
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2);
+            rig.stop(0, 1, 2);
+            rig.wiring = SuspectDiskTest::pausingAfterASnapshot;
+            rig.start(0, 1, 2);
+            rig.assertHealthy(0, 1, 2);
+            rig.stop(0);
+            rig.writeLittle();
+            Files.move(rig.diskOf(0), folder.resolve("lost"));
+
+            rig.start(0);
+
+            rig.assertHealthy(0, 1, 2);
+            assertThat(rig.diskOf(0).resolve("damaged")).doesNotExist();
+        }
+    }
+
+    /** For a second after a snapshot, no call to its receiver gets through. */
+    private static Transport pausingAfterASnapshot(Transport inner) {
+        var sentAt = new ConcurrentHashMap<Object, Long>();
+        return (Transport) Proxy.newProxyInstance(
+                Transport.class.getClassLoader(), new Class<?>[] {Transport.class}, (_, method, arguments) -> {
+                    if (!method.getName().equals("call")) {
+                        return method.invoke(inner, arguments);
+                    } else if (arguments[1].equals(LogMessages.SNAPSHOT)) {
+                        return ((CompletableFuture<?>) method.invoke(inner, arguments))
+                                .whenComplete((_, _) -> sentAt.put(arguments[0], System.nanoTime()));
+                    }
+                    Long since = sentAt.get(arguments[0]);
+                    return since != null && System.nanoTime() - since < 1_000_000_000
+                            ? CompletableFuture.failedFuture(new IOException("paused"))
+                            : method.invoke(inner, arguments);
+                });
     }
 
     private static void vouchForARottenLog(LogRig rig, boolean wholeSegment) throws IOException {

@@ -194,6 +194,13 @@ final class Machine extends BaseStateMachine {
                 || snapshot.filter(file -> file.last().index() >= index).isPresent();
     }
 
+    /** Whether a new snapshot would name other voters than this one does. */
+    synchronized boolean hasNewerVotersThan(SnapshotFile file) {
+        return lastApplied
+                .filter(last -> last.voters.getIndex() > file.voters().getIndex())
+                .isPresent();
+    }
+
     /** False if one is being written, or nothing has been applied yet. */
     synchronized boolean snapshotAgain() {
         boolean begins = writing.isDone() && lastApplied.isPresent() && !writer.isShutdown();

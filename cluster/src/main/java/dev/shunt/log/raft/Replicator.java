@@ -3,6 +3,7 @@ package dev.shunt.log.raft;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import dev.shunt.log.disk.SnapshotFile;
+import dev.shunt.log.trust.VoterSet;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import java.io.IOException;
@@ -13,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -292,6 +294,11 @@ final class Replicator extends LogAppenderBase {
             awaitNewSnapshot(snapshot.path().toString());
             return;
         }
+        if (letsTheFollowerElectItself(snapshot) && machine().hasNewerVotersThan(snapshot)) {
+            var _ = machine().snapshotAgain();
+            Thread.sleep(HEARTBEAT_MILLIS);
+            return;
+        }
         try (InputStream input = Files.newInputStream(snapshot.path())) {
             boolean installed = false;
             for (long offset = 0; !installed; offset += PIECE_BYTES) {
@@ -301,6 +308,12 @@ final class Replicator extends LogAppenderBase {
             }
         }
         setNextIndex(snapshot.last().index() + 1);
+    }
+
+    /** A founder that got one from its time as the only voter would ask nobody, and its new term would depose this leader. */
+    private boolean letsTheFollowerElectItself(SnapshotFile snapshot) {
+        VoterSet then = RatisNames.voterSet(snapshot.voters());
+        return then.current().equals(Set.of(node)) || then.previous().equals(Set.of(node));
     }
 
     /** A slow disk or a large message must look neither like a dead leader nor like a dead follower. */
