@@ -5,7 +5,7 @@ IDs that begin with N, G or M, or look like H2-1, are of later independent tests
 
 ## Open
 ### Lost data, wrong answers and rights
-None of these has a test that is expected to fail, but for K49 and a part of K11.
+None of these has a test that is expected to fail, but for the rare types, D3, K49 and a part of K11.
 
 | Bugs | State |
 |---|---|
@@ -25,18 +25,18 @@ None of these has a test that is expected to fail, but for K49 and a part of K11
 | K18, K25, K44, K36 | Fixed in part. What is left has a test that is expected to fail |
 | K24, K28, K30, K34, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
 | K45, W2, W3 | Thought over, with no fix written. Admitting every patch by its bulk cost would refuse most quick ones. A hold that stood still at its limit could not be read |
+| K26 | [Tried, and undone](heavy-write-holds-up-all-views.md): a limit on a whole transaction made a real node's lag worse |
 | K37, A1 | Tried: 128 simulated stops redid no row, so there is no cause and no test |
 | K29, K35 | Not reached, and no test |
-| K12, K26, K27, K32, K33, K38 to K41, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K41, K46 and K47 show only a part |
+| K12, K27, K32, K33, K38 to K41, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K41, K46 and K47 show only a part. Fixes of K38 and K40 wait on the branch `wip/resume` |
 | O2-8, P2-5 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, and a small node refuses some long statements that it ran before |
 | T1 to T12, and the six older probes that cannot run | Not reached. Nor has the promise check been taught the new kinds of request |
 
 K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. Nor is M10: a broken link may have led to a folder of definitions.
 
 ### Leads
-- A wiped founder of a cluster that had grown from one node to five deposed the coordinator three times. Eleven tries on three nodes did not repeat it.
 - Under hot rows and repeated `COPY`s of 150,000 rows, on overloaded cores, two migrations stayed at 99% for 150 s. A `DELETE` outside a load once waited 9.5 s.
-- A table in doubt with over 500 rejects may pass as equal to its origin. A keyless table is compared in one transaction, of 5 s for 150,000 rows. A key of `ENUM('a','A')` stops a source for nothing.
+- A keyless table is compared in one transaction, of 5 s for 150,000 rows. A key of `ENUM('a','A')` stops a source for nothing.
   A quiet MySQL source without heartbeats once said `fresh`.
 - A repeated group of a pattern keeps stale captures. `a{01}` matches nothing. A sum of only `-0` is `0`. `to_timestamp` ignores `TZM` without `TZH`. A CSV's last value `\.`, with no newline, ends the data.
 - A sink that is renamed after `reset-sink` stops. A plain `revert` is refused after a migration of only sources. `--base` may pass over an edited seed behind a link.
@@ -53,24 +53,22 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 | Of large transactions and catching up | L2-1 to L2-3, one of them a regression |
 | Of restores, vouches and the upgrade | D2-1 to D2-3, one of them a regression |
 
-No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of K23, K34, K36, K43, N-R1, N-R2, and the remainders of D1 and D3.
+No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of K23, K34, K36, K43, N-R1, N-R2, the remainders of D1 and D3, the wiped founder, and resumed rounds.
 Most new tests of sources were not run without their fixes. Nor were `CrowdedNodeIT`, `UpgradeIT`'s case of mended calls, the dbt filter's, D2-2's or D2-3's.
 Reading `cleanup.policy` again, checking a waiting load's copies again, and giving a node's number a new address have no test in the build.
 
 Half an hour of uneven writes with kills gave no false stop of a source, for PostgreSQL and for MySQL with and without GTIDs. That was before the fixes of S2-1 to S2-10.
-Of the probes of sources, eight were run on this design, and pass; twenty were not. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
-MariaDB, a failover of the origin and large tables were not tried. Of the 23 probes of security, 22 passed and I15's did not run. A6's probe waits for a call that `apply` no longer makes; a checked copy passed.
+At `fdb6fd53`, all 27 probes of sources pass. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
+MariaDB, a failover of the origin and large tables were not tried. Of the 77 other probes, 76 pass there. A6's waits for a call that `apply` no longer makes; a checked copy passes.
 
 [The promise check's runs](../promise-audit.md) are recorded apart. What the fixes cost in speed is not measured.
 
 ### Tests that changed
 The independent tests above read the changes to existing tests, and found these **weaker**:
-- `DebeziumOriginIT`'s four expected failures now pass with a stop after the wrong row has landed. One also accepts a stop for a restart.
-- `SuspectDiskTest.norIfItIsKilledAsThatTakesEffect` replaces an expected failure, and no longer covers a snapshot that cannot be written.
-- `CostlyLoadTest.aWriterThatWaitedForALoadHasTimeToRunAgainBeforeTheNext` has another workload, as its old write no longer waits.
+- `DebeziumOriginIT`'s four expected failures now pass with a stop after the wrong row has landed. The offset's case starts over, up to three times, if the source stops for the restart instead.
 - `DebeziumCrashIT` no longer kills Connect while that has emptied its file of offsets. The case that replaces it has made-up records.
 
-`WriteAudit`, `ReadAudit`, `MigrationAudit`, `Outpacing` and `BufferedWritesTest` allow what writes beside loads and catching up now do. `DeleteLocksIT` replaces an expected failure on which PostgreSQL would hang too; nobody else has read it.
+What `SuspectDiskTest`, `CostlyLoadTest` and `SetAsideRebuildsTest` had lost is covered again. `WriteAudit`, `ReadAudit`, `MigrationAudit`, `Outpacing` and `BufferedWritesTest` allow what writes beside loads and catching up now do. `DeleteLocksIT` replaces an expected failure on which PostgreSQL would hang too; nobody else has read it.
 [Three simulations rested on luck](simulations-rested-on-luck.md).
 
 The promise that the views' time never goes back (P31) now has an exception, for a time that most clocks call wrong. [Why](../the-agreed-time.md).
@@ -202,3 +200,4 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [`apply` hung in silence when the planner threw (V4)](planner-failure-hung-apply.md)
 - [`statement_timeout` ran out while the client was idle (S7)](timeout-while-idle.md)
 - [No coordinator was elected on slow disks (K20)](elections-on-slow-disks.md)
+- [A wiped founder deposed the leader](wiped-founder-deposed-the-leader.md)
