@@ -44,7 +44,7 @@ final class ClusterSnapshot implements Snapshot {
     private final List<NodeId> leaders;
     private final LayoutCache.Version version;
     private final Pins pins;
-    private final Predicate<NodeId> givesUpOn;
+    private final Function<Collection<NodeId>, Predicate<NodeId>> patience;
     private final IntPredicate isRead;
     private final LongAdder scanned = new LongAdder();
     private final AtomicBoolean closed = new AtomicBoolean();
@@ -60,7 +60,7 @@ final class ClusterSnapshot implements Snapshot {
         this.transport = transport;
         this.version = version;
         this.pins = pins;
-        givesUpOn = ShardReplies.withPatience(pins::isRelieved);
+        patience = ShardReplies.patienceOfScans(pins::isRelieved);
         publication = frontier.publication();
         leaders = frontier.leaders();
         this.frontier = frontier;
@@ -179,6 +179,8 @@ final class ClusterSnapshot implements Snapshot {
                         leaders.get(shards.getFirst().number()),
                         new ToWorker.OpenScan(publication.epoch(), shards, read, prefix, work, mayTakeLong, ticket)))
                 .toList();
+        Predicate<NodeId> givesUpOn =
+                patience.apply(requests.stream().map(RemoteScan.Request::node).toList());
         return new RemoteScan(transport, requests, ticket, givesUpOn, scanned::add);
     }
 

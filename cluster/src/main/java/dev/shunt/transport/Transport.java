@@ -2,6 +2,7 @@ package dev.shunt.transport;
 
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
+import java.util.Collection;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -36,6 +37,16 @@ public interface Transport {
     /** Where this node looks for the peer, which is not where the log has it if it has been moved. */
     default String endpointOf(Peer peer) {
         return peer.endpoint();
+    }
+
+    /** Whether over half of these seem to be running, so that a coordinator can be expected. */
+    default boolean reachesMostOf(Collection<NodeId> nodes) {
+        Set<NodeId> silent = silentPeers();
+        return 2
+                        * nodes.stream()
+                                .filter(node -> node.equals(self()) || !(silent.contains(node) || isRefusedBy(node)))
+                                .count()
+                > nodes.size();
     }
 
     /** Whether the peer's machine turned the last connection down, which means that the node is not running there. */

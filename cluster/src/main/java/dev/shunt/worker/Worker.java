@@ -13,6 +13,7 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
 import dev.shunt.replica.ShardReplicas;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
@@ -155,9 +156,10 @@ public final class Worker {
     }
 
     /** Has the coordinator move this node's work to others. Completes, with the reason, when there is no more to wait for. */
-    public CompletableFuture<String> handOver() {
+    public CompletableFuture<String> handOver(ClusterShape shape) {
         return threads.loop.submit(() -> {
-            stop = stop.or(() -> Optional.of(new PlannedStop(threads.loop)));
+            stop = stop.or(() ->
+                    Optional.of(new PlannedStop(threads.loop, () -> transport.reachesMostOf(shape.possibleVoters()))));
             return stop.orElseThrow().over();
         });
     }

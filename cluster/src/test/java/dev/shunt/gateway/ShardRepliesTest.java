@@ -4,6 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.topology.NodeId;
+import java.util.HashSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -28,6 +30,19 @@ class ShardRepliesTest {
 
         assertThat(answeredAtLook(25, givesUpOn)).isEqualTo("rows");
         assertThatThrownBy(() -> answeredAtLook(25, givesUpOn)).hasMessageContaining("its shards have moved");
+    }
+
+    @Test
+    void aLongScanWhileAllWasWellUsesNoPatience() throws InterruptedException, ExecutionException {
+        var relieved = new HashSet<NodeId>();
+        var patience = ShardReplies.patienceOfScans(relieved::contains);
+        assertThat(answeredAtLook(39, patience.apply(Set.of(NODE)))).isEqualTo("rows");
+
+        relieved.add(NODE);
+
+        assertThat(answeredAtLook(25, patience.apply(Set.of(NODE)))).isEqualTo("rows");
+        assertThatThrownBy(() -> answeredAtLook(25, patience.apply(Set.of(NODE))))
+                .hasMessageContaining("its shards have moved");
     }
 
     private static String answeredAtLook(int look, Predicate<NodeId> givesUpOn)

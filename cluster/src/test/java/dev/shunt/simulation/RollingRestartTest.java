@@ -125,6 +125,41 @@ class RollingRestartTest {
         assertThat(relieved).isEmpty();
     }
 
+    /** It is suspected of being slow after three seconds, and counts as slow after ten. */
+    @ParameterizedTest
+    @ValueSource(ints = {3, 10})
+    void aNodeHandsOverEvenIfOnlyALimpingOneCanTakeItsShards(int secondsOfLimping) {
+        begin(new Rehearsal(1, Setup.steady().withNodes(3), Definition.PLAIN));
+        cluster.startCanaries();
+        NodeId reader = cluster.log.leader().orElseThrow();
+        List<NodeId> others =
+                cluster.nodes().stream().filter(node -> !node.equals(reader)).toList();
+        world.runFor(ofSeconds(4));
+        cluster.crash(others.getLast());
+        world.runFor(ofSeconds(4));
+        cluster.disk(reader).delayOperations(ofMillis(250));
+        world.runFor(ofSeconds(secondsOfLimping));
+        var read = cluster.member(reader).client().read(false, ofSeconds(8), _ -> true);
+        world.runFor(ofMillis(200));
+
+        var stopped = cluster.stop(others.getFirst());
+
+        assertThat(rehearsal.await(stopped)).contains("no shard or read left");
+        assertThat(rehearsal.await(read).rows()).isNotEmpty();
+    }
+
+    @Test
+    void aNodeWaitsForANewCoordinatorThatIsSlowToBegin() {
+        begin(new Rehearsal(1));
+        NodeId stopping = cluster.log.leader().orElseThrow();
+        var stopped = cluster.stop(stopping);
+        world.runUntil("a successor", Calm.PATIENCE, () -> !cluster.log.leader().equals(Optional.of(stopping)));
+
+        cluster.network.stall(ToWorker.PROBE, ofMillis(3_200));
+
+        assertThat(rehearsal.await(stopped)).contains("no shard or read left");
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 3, 6})
     void aWholeClusterStopsWithoutWaitingForSuccessors(int nodes) {

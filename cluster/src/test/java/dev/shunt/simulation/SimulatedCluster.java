@@ -180,7 +180,7 @@ final class SimulatedCluster implements Observer {
         var stopped = new CompletableFuture<String>();
         var _ = member(node)
                 .worker
-                .handOver()
+                .handOver(shape())
                 .thenAccept(reason -> world.after(Duration.ZERO, () -> {
                     world.count("node: stopped, as " + reason, node);
                     crash(node);

@@ -224,13 +224,14 @@ public final class Node {
                 settings.listenAddress(),
                 settings.peer().sqlPort());
         serveConsole(settings, new Console(settings.self(), gateway, logins, settings.credentials()));
-        Runtime.getRuntime().addShutdownHook(new Thread(() -> handOver(settings.self(), worker), "stop"));
+        Runtime.getRuntime()
+                .addShutdownHook(new Thread(() -> handOver(settings.self(), worker, newestShape.get()), "stop"));
         return removed.acceptEither(transport.refusedAsDrained(), _ -> {});
     }
 
-    private static void handOver(NodeId self, Worker worker) {
+    private static void handOver(NodeId self, Worker worker, ClusterShape shape) {
         LOG.info("{} has been told to stop, and hands over its work", self);
-        LOG.info("{} stops, as {}", self, worker.handOver().join());
+        LOG.info("{} stops, as {}", self, worker.handOver(shape).join());
     }
 
     private static FoundingDiscovery discover(NodeSettings settings, NodeFolder folder, Founding saved) {

@@ -131,7 +131,7 @@ public final class Generations {
         if (!roster.isStopping(node) || !roster.isSettled() || !roster.isCurrent()) {
             return false;
         }
-        return !canDoWithout(node)
+        return !choice.shardsOutliveTheStops()
                 || (isServing()
                         && !leadersOf(running.orElseThrow()).contains(node)
                         && !(node.equals(term.transport().self()) && lead.hasSuccessor()));

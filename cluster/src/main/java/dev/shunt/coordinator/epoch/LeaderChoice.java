@@ -71,6 +71,15 @@ final class LeaderChoice {
         return readyCandidates(this::shouldNotBeginToLead).map(balancer::leaders);
     }
 
+    /** Whether each shard has a replica that is up and will stay, even one that has yet to copy the last checkpoint. */
+    boolean shardsOutliveTheStops() {
+        return term.shape().shards().stream()
+                .allMatch(shard -> roster.reports().keySet().stream()
+                        .filter(node -> !roster.isStopping(node))
+                        .anyMatch(node ->
+                                term.state().placement().of(shard).contains(node) || roster.holds(node, shard)));
+    }
+
     /** One that leads a shard which a node that is well could take. */
     Optional<NodeId> slowAmong(List<NodeId> leaders, Predicate<NodeId> slow) {
         if (leaders.stream().noneMatch(slow)) {
@@ -102,11 +111,14 @@ final class LeaderChoice {
             Function<ShardId, List<NodeId>> among, Predicate<NodeId> lastResort) {
         var candidates = new ArrayList<List<NodeId>>();
         for (ShardId shard : term.shape().shards()) {
-            List<NodeId> all = among.apply(shard);
-            List<NodeId> preferred = all.stream().filter(lastResort.negate()).toList();
-            candidates.add(preferred.isEmpty() ? all : preferred);
+            candidates.add(ifPossibleWithout(lastResort, ifPossibleWithout(roster::isStopping, among.apply(shard))));
         }
         return candidates.stream().anyMatch(List::isEmpty) ? Optional.empty() : Optional.of(candidates);
+    }
+
+    private static List<NodeId> ifPossibleWithout(Predicate<NodeId> unwanted, List<NodeId> nodes) {
+        List<NodeId> others = nodes.stream().filter(unwanted.negate()).toList();
+        return others.isEmpty() ? nodes : others;
     }
 
     private List<NodeId> placed(ShardId shard, SortedSet<NodeId> usable) {
