@@ -201,3 +201,5 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [`statement_timeout` ran out while the client was idle (S7)](timeout-while-idle.md)
 - [No coordinator was elected on slow disks (K20)](elections-on-slow-disks.md)
 - [A wiped founder deposed the leader](wiped-founder-deposed-the-leader.md)
+- [A stopping node left while transactions still read its shards](stopping-node-left-too-early.md)
+- [Rows from a stopped view overwrote newer ones (H3-1)](stopped-view-overwrote-newer-rows.md)

@@ -116,8 +116,14 @@ class LostUpdatesTest {
         assertThat(Postgres.query(second, "SELECT qty FROM item WHERE id = 7")).containsExactly(List.of("5"));
     }
 
-    @Test
-    void rowsFromAStoppedViewOverwriteNoneThatWasWrittenSinceItStopped() throws SQLException {
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "INSERT INTO pair SELECT id, 'older', 'b' FROM item_view",
+                "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO pair SELECT id, 'older', 'b' FROM item_view; COMMIT",
+                "INSERT INTO pair SELECT n, 'older', 'b' FROM item_view, generate_series(1, 2000) n"
+            })
+    void rowsFromAStoppedViewOverwriteNoneThatWasWrittenSinceItStopped(String copy) throws SQLException {
         FakeDatabase database = rig.database();
         var stopped = new Freeze(new CommitPoint(database.publishedCommits()), List.of("item_view"), Map.of(), 0);
         execute(second, "INSERT INTO pair VALUES (1, 'newer', 'b')");
@@ -128,7 +134,7 @@ class LostUpdatesTest {
                 0,
                 Optional.of(stopped)));
 
-        assertConflict("INSERT INTO pair SELECT id, 'older', 'b' FROM item_view");
+        assertConflict(copy);
         execute(first, "INSERT INTO pair SELECT id, 'other', 'c' FROM item_view");
         assertThat(Postgres.query(first, "SELECT note FROM pair ORDER BY b"))
                 .containsExactly(List.of("newer"), List.of("other"));
