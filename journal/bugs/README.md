@@ -203,3 +203,4 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A wiped founder deposed the leader](wiped-founder-deposed-the-leader.md)
 - [A stopping node left while transactions still read its shards](stopping-node-left-too-early.md)
 - [Rows from a stopped view overwrote newer ones (H3-1)](stopped-view-overwrote-newer-rows.md)
+- [System tables and changes of users failed at a planned stop](commands-failed-at-a-planned-stop.md)

@@ -22,6 +22,9 @@ final class CoordinatorLink {
     /** Long enough for any failover, and short enough that a client hears from us before its own timeout. */
     static final Duration PATIENCE = Duration.ofSeconds(12);
 
+    /** No request gives up so soon after the last probe, as a successor may be about to begin. The command line waits 4 s. */
+    private static final Duration HANDOVER = Duration.ofMillis(3_500);
+
     private static final Duration RETRY_DELAY = Duration.ofMillis(50);
 
     private record Call(NodeId to, CompletableFuture<?> reply) {}
@@ -31,6 +34,7 @@ final class CoordinatorLink {
     private final AtomicLong calls = new AtomicLong();
     private final Map<Long, Call> waiting = new ConcurrentSkipListMap<>();
     private volatile Optional<NodeId> coordinator = Optional.empty();
+    private volatile long successorDueAtNanos = System.nanoTime();
 
     CoordinatorLink(Transport transport) {
         this.transport = transport;
@@ -38,6 +42,7 @@ final class CoordinatorLink {
 
     /** A coordinator that was replaced for being slow would also be slow to refuse the calls that wait for it. */
     void learn(NodeId node) {
+        successorDueAtNanos = System.nanoTime() + HANDOVER.toNanos();
         if (!coordinator.equals(Optional.of(node))) {
             coordinator = Optional.of(node);
             waiting.forEach((_, call) -> {
@@ -111,7 +116,8 @@ final class CoordinatorLink {
     }
 
     private <R> R ask(Supplier<Optional<CompletableFuture<R>>> attempt, Duration patience, Runnable whenUnanswered) {
-        long deadline = System.nanoTime() + patience.toNanos();
+        long now = System.nanoTime();
+        long deadline = now + Math.max(patience.toNanos(), successorDueAtNanos - now);
         String trouble = "no coordinator is in touch with " + transport.self()
                 + "; a majority of the log's nodes may be down or cut off";
         do {

@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.junit.jupiter.api.Test;
 
 /** A change of a user fails with an error that means "not made" only if it surely was not. */
@@ -46,6 +47,18 @@ class CoordinatorLinkTest implements Transport {
 
         assertThat(stateOfAChange(Duration.ofMinutes(1))).isEqualTo(SqlState.UNDEFINED_OBJECT);
         assertThat(stateOfAChange(Duration.ofMinutes(1))).isEqualTo(SqlState.OUTCOME_UNKNOWN);
+    }
+
+    @Test
+    void aCommandWaitsForTheSuccessorOfACoordinatorThatHasJustGone() {
+        link.learn(COORDINATOR);
+        var answer = new SqlException(SqlState.UNDEFINED_OBJECT, "the successor's answer");
+        failures.addAll(List.of(new TransportException("it has stopped"), answer));
+        CompletableFuture.delayedExecutor(1_300, TimeUnit.MILLISECONDS).execute(() -> link.learn(new NodeId(2)));
+        var commands = new CommandSender(link, new UserCache(link));
+
+        assertThat(catchThrowableOfType(SqlException.class, () -> commands.send("status", "{}")))
+                .isSameAs(answer);
     }
 
     private SqlState stateOfAChange(Duration patience) {
