@@ -28,3 +28,8 @@ SELECT »unnest(string_to_array(unnest(ARRAY[s]), ',')) FROM t -- another's resu
 SELECT (ARRAY[1, 2, 3])»[2:][1] -- more than one subscript
 SELECT (ARRAY[a, 2, 3])»[2:3][1:1] FROM t -- more than one subscript
 SELECT (ARRAY['[7]'::jsonb])»[1][0] -- more than one subscript
+SELECT »B'01' -- B'...'
+SELECT »u&'d\0061ta' -- U&'...'
+SELECT 1 FROM t JOIN t u USING (id) »AS j -- an alias after USING
+INSERT INTO t (id) VALUES (1) ON CONFLICT (»(id)) DO NOTHING -- an expression as a conflict target
+SELECT id »user FROM t -- a keyword as an alias without AS

@@ -56,8 +56,11 @@ final class FromParser {
         // Joins that come before this one's condition nest to its right.
         From right = joined();
         if (tokens.accept("using")) {
-            return new From.Join(
-                    offset, preserved, left, right, new From.Using(tokens.parenthesizedList(tokens::name)));
+            var using = new From.Using(tokens.parenthesizedList(tokens::name));
+            if (tokens.sees("as")) {
+                throw SourceError.unsupported(tokens.offset(), "an alias after USING");
+            }
+            return new From.Join(offset, preserved, left, right, using);
         }
         tokens.expect("on");
         return new From.Join(offset, preserved, left, right, new From.On(terms.term()));

@@ -70,6 +70,7 @@ final class OperandParser {
     }
 
     private Expr startingWithWord(int offset) {
+        tokens.refusePrefixedQuote();
         if (tokens.accept("array")) {
             return array(offset);
         }

@@ -2,6 +2,7 @@ package dev.shunt.sql.parse;
 
 import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.SetOperator;
+import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.From;
 import dev.shunt.sql.syntax.Name;
@@ -190,6 +191,13 @@ final class QueryParser {
             Expr value = terms.term();
             boolean labelled =
                     tokens.accept("as") || (tokens.peek().isName() && !tokens.seesAny(Keywords.LABELS_NEEDING_AS));
+            if (!labelled
+                    && tokens.peek().kind() == TokenKind.WORD
+                    && !tokens.sees("from")
+                    && !tokens.peek().isName()
+                    && (tokens.peek(1).is(",") || tokens.peek(1).is("from"))) {
+                throw SourceError.unsupported(tokens.offset(), "a keyword as an alias without AS");
+            }
             return new Query.Item(value, labelled ? Optional.of(tokens.label().text()) : Optional.empty());
         });
     }

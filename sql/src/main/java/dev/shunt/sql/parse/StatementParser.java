@@ -75,7 +75,7 @@ public final class StatementParser {
         int offset = tokens.offset();
         tokens.expect("conflict");
         tokens.refuse("on", "constraint");
-        List<Name> key = tokens.optionalNames();
+        List<Name> key = tokens.sees("(") ? tokens.parenthesizedList(this::conflictColumn) : List.of();
         if (tokens.sees("where")) {
             throw SourceError.unsupported(tokens.offset(), "WHERE in a conflict target");
         }
@@ -143,5 +143,12 @@ public final class StatementParser {
 
     private List<Query.Item> returning() {
         return tokens.accept("returning") ? queries.items() : List.of();
+    }
+
+    private Name conflictColumn() {
+        if (tokens.sees("(") || tokens.peek(1).is("(")) {
+            throw SourceError.unsupported(tokens.offset(), "an expression as a conflict target");
+        }
+        return tokens.name();
     }
 }

@@ -24,6 +24,8 @@ final class Tokens {
 
     private static final Set<String> SYSTEM_SCHEMAS = Keywords.words("held shunt pg_catalog information_schema");
 
+    private static final List<String> QUOTE_PREFIXES = List.of("B'", "X'", "U&'", "U&\"");
+
     private final String text;
     private final List<Token> tokens;
     private int at;
@@ -105,6 +107,15 @@ final class Tokens {
     void refuse(String... keywords) {
         if (sees(keywords)) {
             throw SourceError.unsupported(offset(), String.join(" ", keywords).toUpperCase(Locale.ROOT));
+        }
+    }
+
+    /** Refuses {@code B'01'}, {@code X'1f'} and {@code U&'...'}, which are scanned as a word and what follows it. */
+    void refusePrefixedQuote() {
+        for (String prefix : QUOTE_PREFIXES) {
+            if (text.regionMatches(true, offset(), prefix, 0, prefix.length())) {
+                throw SourceError.unsupported(offset(), prefix + "..." + prefix.charAt(prefix.length() - 1));
+            }
         }
     }
 
