@@ -75,7 +75,6 @@ A table that `b213ac10` has begun to fill in sight is finished in sight.
 - The origin serves two more connections, one of which reads for a tenth of the time. MySQL is reached with MariaDB's driver (LGPL), which serves both.
 
 ## Left
-- The position has the origin's key up to which each round has got. A round that goes on from there cannot tell which rows here lie after it, so it finds none that the origin lacks.
-- Rare types, such as `timetz`, geometries and long bit strings, are compared only for NULL. A table with such a key is not compared.
+- Rare types and rounds that resume were blind spots at first. [They are closed](bugs/blind-spots-of-the-comparison.md#rare-types-and-rounds-that-resume).
 - A row that is wrong, and is written whole again before its turn, is never reported.
 - MariaDB has not been run.

@@ -71,3 +71,13 @@ install_package() {
   "${as_root[@]}" apt-get update -qq >&2 &&
     "${as_root[@]}" env DEBIAN_FRONTEND=noninteractive apt-get install -qq -y "$1" >&2
 }
+
+# Runs a program of cli's tests, among whose libraries are Kafka and Debezium. Its first argument is a scratch folder.
+run_test_class() {
+  require_jdk
+  require_command mvn maven
+  ./shunt --version >/dev/null
+  mvn -B -q test-compile dependency:build-classpath -pl cli -am "-Dmdep.outputFile=$2/libraries" >&2
+  "$JAVA_HOME/bin/java" --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow -Xmx1g \
+    -cp "cli/target/test-classes:cli/target/classes:$(<"$2/libraries")" "$@"
+}

@@ -5,18 +5,18 @@ IDs that begin with N, G or M, or look like H2-1, are of later independent tests
 
 ## Open
 ### Lost data, wrong answers and rights
-None of these has a test that is expected to fail, but for the rare types, D3, K49 and a part of K11.
+None of these has a test that is expected to fail, but for D3, K49 and a part of K11.
 
 | Bugs | State |
 |---|---|
-| K5 for PostgreSQL, K6, K7's unlogged writes, K8, and I4's zero dates and bounds | [Found only after the row has landed](what-no-record-tells.md). A change in a column of a rare type, or in a table whose key has one, [is never found](blind-spots-of-the-comparison.md) |
+| K5 for PostgreSQL, K6, K7's unlogged writes, K8, and I4's zero dates and bounds | [Found only after the row has landed](what-no-record-tells.md) |
 | K11 | Not reached. The mutation run had been broken since the modules were split. Mended, it was stopped after 1,528 conditions, and had left 804 unnoticed, 199 of 419 in `reuse`. That is far more than [the last count](../last-premises.md), and we do not know why |
 | M8, M5, K54 | Narrow remainders, which their files name: [a dbt source's table](whose-table-a-dbt-source-leaves.md), [a forgotten rename](selected-grants-and-renames.md), [a view that a colleague created](fresh-checkout-replaced-an-edit.md). So has [an incremental filter in a macro](incremental-branch-went-live.md) |
 | K2 | A window of about a second stays after a client's own timeout. [No design can close it](../leases-on-requests.md) |
 | K3 | A start at which every first voter's folder is empty equals a real first start, so we see no further fix |
 | K16, K17, D3, O1 | What happened under `b213ac10`, or what no survivor knows, was never recorded. A sole node whose disk is too full for a snapshot can still need its backup |
 | K49, K53 | A node on loopback is not checked; demanding that broke programs that give only a password, and was undone. Behind a proxy, a client can delay first logins |
-| I15, and the pool | One compressed record that is larger than the heap. The node's own work [is outside the pool](../one-memory-pool.md) |
+| The pool | The node's own work [is outside the pool](../one-memory-pool.md) |
 | L2-3 | [Unguarded below level 5](unready-hold-shows-live-rows.md) |
 
 ### The rest
@@ -36,10 +36,10 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 
 ### Leads
 - Under hot rows and repeated `COPY`s of 150,000 rows, on overloaded cores, two migrations stayed at 99% for 150 s. A `DELETE` outside a load once waited 9.5 s.
-- A keyless table is compared in one transaction, of 5 s for 150,000 rows. A key of `ENUM('a','A')` stops a source for nothing.
+- A keyless table is compared in one transaction, of 5 s for 150,000 rows.
   A quiet MySQL source without heartbeats once said `fresh`.
 - A repeated group of a pattern keeps stale captures. `a{01}` matches nothing. A sum of only `-0` is `0`. `to_timestamp` ignores `TZM` without `TZH`. A CSV's last value `\.`, with no newline, ends the data.
-- A sink that is renamed after `reset-sink` stops. A plain `revert` is refused after a migration of only sources. `--base` may pass over an edited seed behind a link.
+- A plain `revert` is refused after a migration of only sources. `--base` may pass over an edited seed behind a link.
 - A conversion may mishandle a linked `log` or `shards`. A stray `import/` folder may hide a node's data. The scrub does not read the log. A source's lag goes by one node's clock.
 
 ## What has been checked
@@ -55,7 +55,7 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 
 No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of K23, K34, K36, K43, N-R1, N-R2, the remainders of D1 and D3, the wiped founder, and resumed rounds.
 Most new tests of sources were not run without their fixes. Nor were `CrowdedNodeIT`, `UpgradeIT`'s case of mended calls, the dbt filter's, D2-2's or D2-3's.
-Reading `cleanup.policy` again, checking a waiting load's copies again, and giving a node's number a new address have no test in the build.
+Checking a waiting load's copies again and giving a node's number a new address have no test in the build.
 
 Half an hour of uneven writes with kills gave no false stop of a source, for PostgreSQL and for MySQL with and without GTIDs. That was before the fixes of S2-1 to S2-10.
 At `fdb6fd53`, all 27 probes of sources pass. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
@@ -102,6 +102,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A right came back by a merge or a revert, or came unlisted (K15, K52, K51)](rights-came-back.md)
 - [A run that ended within a reading of the catalog left its source waiting](run-ends-within-a-reading.md)
 - [A second dbt source of one name turned the first one's models to an empty table (U3, N-O3)](dbt-source-lost-its-table.md)
+- [A sink that had been reset stopped when it was renamed](renamed-sink-lost-its-reset.md)
 - [A small write waited for the whole of a large transaction (K24), or missed its rows (H2-4)](write-waited-for-a-load.md)
 - [A table that was added to a source filled in sight (K59)](added-table-fills-in-sight.md)
 - [A topic differed from its view while the sink said `streaming` (C2, C3, C9, C6)](topic-differs-from-its-view.md)

@@ -19,3 +19,20 @@
 
 A later reading (model-run) found two more. A table in doubt passed if over 500 of its rows had been rejected, as every row then counts as stale: it now stops the source.
 And restarts could keep a round from ever reaching a large table's end: it now goes on where it was. `ComparedRowsTest` shows both.
+
+## Rare types, and rounds that resume
+**How it showed.** Of `money`, `timetz` and many pairs such as a timestamp in a `TEXT`, only NULL was compared, and a table with such a key not at all. So an unsent change stayed for good.
+A round that went on after a restart found no row that only Shunt had.
+
+**Fix.** "Not compared" no longer exists for a type. Each pair has a `Form`, or `ComparedColumns` refuses it, in `plan` and at each start, and advises a type by trying the forms.
+Where a column keeps its sender's spelling, as a `TEXT` does of a timestamp, both sides are read as the origin's type before they are compared.
+A round now has two passes, each with a place: through the origin's rows, and then through the rows here that were not met there, 50 keys to a query.
+
+We tried to accept `name`, and found that Debezium's log records have another value for it than its snapshot. It is refused. A key of `ENUM('a', 'A')`, which was a lead, passes.
+
+**Tests.** `DebeziumTypesIT` sends 74 pairs of types through real connectors, from a snapshot and from the log, and changes each behind their backs. `ComparedRowsTest`'s `aValueOfARareTypeIsComparedToo`, `aTypeThatCannotBeComparedIsRefused` and `andStillFindsARowThatTheOriginLacks`.
+`DebeziumOrderIT` had rested on the blind spot: its origin had only `POINT`s. That origin now takes each made-up change, so its copies are compared too.
+S2-1's case in `DebeziumCatalogIT` is now `aColumnOfARareTypeSettlesADoubtAsAnyOther`, and expects the stop to name the changed column.
+
+**Cost.** A source that follows a refused type stops at the upgrade until that column is local. PostGIS and pgvector are refused as we had neither to try. A round that has resumed reads some rows twice.
+A key of a `SET`, or of an `ENUM` with a quote or a rare letter, is ordered by its text, so each range sorts the table.

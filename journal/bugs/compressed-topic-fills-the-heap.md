@@ -15,4 +15,12 @@ Sixteen records of 20 MB still ended a node, so `MeteredDeserializer` now ends a
 
 **Cost.** More calls of `poll`; the rate was not measured. `max.poll.records` in a `properties-file` is ignored.
 
-**Left.** One record must fit in the heap, as the consumer inflates it before anything can look at it. Producers send at most 1 MB in a record unless they are set to send more.
+**One record** that inflated to more than the heap still ended each coordinator, as the consumer allocates it before anything can look at it. `InflationLimit` now has Kafka's own batches refuse one of over
+a 16th of the heap, by its stated length. The source commits what came before and stops. `aRecordThatInflatesToTooMuchStopsTheSourceAndNoNode` shows it.
+
+| Option | Why not, or why |
+|---|---|
+| Catch the `OutOfMemoryError` | Any thread may get it, and a node exits at the first |
+| Screen the batches with a second fetch | The consumer cannot be told where to stop, so it may fetch a record that came after the screening |
+| Write our own consumer | We would have to redo leaders, epochs and aborted transactions |
+| **Wrap the batches that the consumer's connection receives** | It costs no fetch and no second inflating. It sets a private field of Kafka's client, so every test of Kafka fails if a new version moves that |

@@ -153,9 +153,9 @@ class DebeziumCatalogIT {
     }
 
     @Test
-    void aColumnThatCannotBeComparedPassesOnlyIfHarmlessDdlExplainsTheDoubt() {
+    void aColumnOfARareTypeSettlesADoubtAsAnyOther() {
         follow("odd");
-        rig.await("odd", State.STREAMING, "not compared with the origin: odd (opens)");
+        rig.await("odd", State.STREAMING, "");
         origin.execute("""
                 INSERT INTO odd SELECT '10.0.0.2', zero, wide, zeros, term, days, times, opens FROM odd;
                 ALTER TABLE odd OWNER TO pg_monitor""");
@@ -164,7 +164,7 @@ class DebeziumCatalogIT {
         rig.awaitRows("SELECT count(*) FROM odd", "1");
         origin.execute(
                 "ALTER TABLE odd RENAME TO even; UPDATE even SET opens = '10:00+00'; ALTER TABLE even RENAME TO odd");
-        rig.await("odd", State.STOPPED, "the types of odd (opens)");
+        rig.await("odd", State.STOPPED, "has other values at the origin, in opens");
     }
 
     @Test

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
@@ -48,8 +47,7 @@ class DebeziumOrderIT {
 
     private static KafkaBroker broker;
     private static SourceRig rig;
-    private static Upstream postgres;
-    private static MySql mysql;
+    private static ScriptedOrigin origin;
     private static Producer<String, String> producer;
     private static int cases;
     private static String graph = SourceRig.REJECTS;
@@ -59,7 +57,7 @@ class DebeziumOrderIT {
 
     private final Map<String, String> settings = new HashMap<>(KafkaConnect.FAITHFUL);
     private final Map<String, String> headers = new HashMap<>();
-    private Map<String, String> login = postgres.login();
+    private Map<String, String> login = origin.usePostgres();
     private long clock = System.currentTimeMillis();
     private boolean awaitsEachRecord = true;
     /** What the reading of the catalog at a snapshot claims to see: all that the case will commit. */
@@ -76,14 +74,7 @@ class DebeziumOrderIT {
 
     @BeforeAll
     static void start() throws IOException, SQLException {
-        // No history of theirs has these records, so their tables have only a type that is not compared.
-        String tables = Stream.of("a", "b", "k")
-                .map("CREATE TABLE public.%s (id POINT, v POINT);"::formatted)
-                .collect(Collectors.joining());
-        postgres = new Upstream();
-        postgres.execute(tables);
-        mysql = new MySql(folder.resolve("mysql"), false);
-        mysql.execute("CREATE DATABASE public;" + tables);
+        origin = new ScriptedOrigin(folder.resolve("mysql"));
         broker = new KafkaBroker(folder.resolve("kafka"));
         rig = new SourceRig(LocalCluster.start(folder, 1));
 
@@ -100,8 +91,7 @@ class DebeziumOrderIT {
     static void stop() throws SQLException {
         producer.close();
         rig.close();
-        postgres.close();
-        mysql.close();
+        origin.close();
         broker.close();
     }
 
@@ -453,6 +443,64 @@ class DebeziumOrderIT {
     }
 
     @Test
+    void soDoesOneThatHasGainedAColumn() throws Exception {
+        snapshot(1, "a", 1, "last");
+        change(1, 1, "b", 0, "c", 1, "x\",\"w\":\"x");
+        end(1, "b", 1);
+        follow("a", "b");
+        awaitRows("a 1 old", "b 1 x");
+        rig.declare(Map.of());
+        change(2, 1, "b", 0, "u", 1, "y\",\"w\":\"y");
+        end(2, "a", 1, "b", 1);
+        redefine("b", "v TEXT, w TEXT");
+        String joined = "SELECT a.v, b.v, coalesce(w, '-') FROM a_%1$s a, b_%1$s b".formatted(name);
+
+        follow("a", "b");
+        rig.await("source", State.COPYING, "transaction 2 waits for 1 of its changes in " + topic("a"));
+        assertThat(rig.query(joined)).containsExactly(List.of("old", "x", "-"));
+        change(2, 1, "a", 0, "u", 1, "y");
+        rig.awaitRows(joined, "y y y");
+    }
+
+    @Test
+    void aStalledPartitionThatHasLostOnlyEarlierRecordsIsAwaited() throws Exception {
+        snapshot(1, "a", 1, "last");
+        follow("a");
+        awaitRows("a 1 old");
+        rig.declare(Map.of());
+        stallAtAnEmptiedPartition();
+        assertThat(rows()).containsExactly("a 1 old");
+
+        change(1, 1, "a", 0, "c", 2, "x");
+        awaitRows("a 1 old", "a 2 x", "b 2 x");
+    }
+
+    @Test
+    void soIsOneThatWasEmptiedBeforeItWasFirstRead() throws Exception {
+        snapshot(1, "a", 1, "last");
+        snapshot(2, "b", 1, "last");
+        stallAtAnEmptiedPartition();
+        assertThat(rows()).doesNotContain("b 2 x");
+
+        change(1, 1, "a", 0, "c", 2, "x");
+        awaitRows("a 2 x", "b 1 old", "b 2 x");
+    }
+
+    @Test
+    void changesThatLandedAndHaveExpiredSinceAreNotAwaited() throws Exception {
+        snapshot(1, "a", 1, "last");
+        change(1, 1, "a", 0, "u", 1, "x");
+        change(1, 1, "b", 0, "c", 1, "x");
+        end(1, "a", 1, "b", 1);
+        follow("a");
+        awaitRows("a 1 x");
+        broker.deleteRecordsBefore(topic("a"), 2);
+
+        follow("a", "b");
+        awaitRows("a 1 x", "b 1 x");
+    }
+
+    @Test
     void aTopicWhoseSnapshotHasExpiredStopsTheSourceUntilThereIsAnother() throws Exception {
         snapshot(1, "b", 1, "first");
         snapshot(1, "b", 2, "true");
@@ -548,6 +596,7 @@ class DebeziumOrderIT {
     void aSnapshotWaitsForAPartitionThatHasStalledWhoseRowDoesNotOutliveATruncation() throws Exception {
         snapshot(1, "a", 1, "first");
         String stalled = snapshotRow(2, "true");
+        origin.apply("a", stalled);
         counts.merge("a", 1, Integer::sum);
         snapshot(1, "a", 3, "last_in_data_collection");
         snapshot(1, "b", 1, "last");
@@ -567,6 +616,8 @@ class DebeziumOrderIT {
         beginRun();
         long taken = clock;
         String stalled = snapshotRow(2, "last");
+        origin.empty();
+        origin.apply("a", stalled);
         change(1, 1, "b", 0, "c", 3, "x");
         end(1, "b", 1);
         rig.await("source", State.STREAMING, "waits for the connector's notification");
@@ -681,12 +732,12 @@ class DebeziumOrderIT {
     @Test
     void alsoIfThatDdlReachesKafkaAfterThem() throws Exception {
         useMySql();
-        List<String> snapshot = mysql.query("SHOW BINARY LOG STATUS").getFirst();
+        List<String> snapshot = origin.mysql.query("SHOW BINARY LOG STATUS").getFirst();
         String place = "\"file\":\"%s\",\"pos\":%%s,".formatted(snapshot.getFirst());
         placeOfSnapshot = place.formatted(snapshot.get(1));
         followAfterASnapshot();
-        mysql.execute("ALTER TABLE public.b DROP v, ADD v POINT; INSERT INTO public.b VALUES ()");
-        List<List<String>> events = mysql.query("SHOW BINLOG EVENTS IN '%s'".formatted(snapshot.getFirst()));
+        origin.mysql.execute("ALTER TABLE public.b DROP v, ADD v TEXT; INSERT INTO public.b VALUES ()");
+        List<List<String>> events = origin.mysql.query("SHOW BINLOG EVENTS IN '%s'".formatted(snapshot.getFirst()));
         String inserted = place.formatted(events.get(events.size() - 2).get(1));
         long altered = ++clock;
         send("b", 0, 2, logged(1, 1, 1, "c", 2, "y").replace("\"txId\"", inserted + "\"txId\""));
@@ -821,6 +872,14 @@ class DebeziumOrderIT {
         awaitRows("a 1 old", "b 1 x");
     }
 
+    private void stallAtAnEmptiedPartition() throws Exception {
+        broker.deleteRecordsBefore(topic("a"), 1);
+        change(1, 1, "b", 0, "c", 2, "x");
+        end(1, "a", 1, "b", 1);
+        follow("a", "b");
+        rig.await("source", State.COPYING, "transaction 1 waits for 1 of its changes in " + topic("a"));
+    }
+
     private double lagAfter(ThrowingCallable heartbeat) {
         clock = Math.max(clock, System.currentTimeMillis());
         assertThatCode(heartbeat).doesNotThrowAnyException();
@@ -834,7 +893,7 @@ class DebeziumOrderIT {
     }
 
     private void useMySql() {
-        login = mysql.login();
+        login = origin.useMySql();
         settings.put("connector.class", "MySqlConnector");
         settings.put("bigint.unsigned.handling.mode", "precise");
         settings.remove("snapshot.locking.mode");
@@ -923,6 +982,7 @@ class DebeziumOrderIT {
     }
 
     private void beginSnapshot(int number) throws Exception {
+        origin.empty();
         lastSnapshot = number;
         counts.clear();
         counts.putAll(Map.of("a", 0, "b", 0, "k", 0));
@@ -1038,6 +1098,9 @@ class DebeziumOrderIT {
     }
 
     private void send(String table, int partition, Integer id, String value) throws Exception {
+        if (value != null && awaitsEachRecord) {
+            origin.apply(table, value);
+        }
         produce(topic(table), partition, id == null ? null : "{\"id\":" + id + "}", value);
     }
 

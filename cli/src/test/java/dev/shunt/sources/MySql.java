@@ -82,7 +82,7 @@ final class MySql implements AutoCloseable {
         process.destroyForcibly().onExit().join();
     }
 
-    private Connection connect() throws SQLException {
+    Connection connect() throws SQLException {
         return DriverManager.getConnection(
                 "jdbc:mariadb://127.0.0.1:%d/?user=root&allowMultiQueries=true".formatted(port));
     }

@@ -72,6 +72,21 @@ class SinkTopicIT {
     }
 
     @Test
+    void aSinkThatWasResetKeepsItsTopicUnderANewName() throws Exception {
+        fill("former", 2);
+        rig.admin.resetSink("former");
+        write("INSERT INTO former_rows VALUES (3)");
+        awaitTopic("former", rows(1, 3));
+
+        SINKS.put("latter", SINKS.remove("former").replace("[sinks.former]", "[sinks.latter]"));
+        apply();
+        write("INSERT INTO former_rows VALUES (4)");
+
+        await("latter", State.STREAMING, "");
+        awaitTopic("former", rows(1, 4));
+    }
+
+    @Test
     void recordsWithoutKeysStopANewSink() throws Exception {
         broker.createTopic("events", 2);
         produce(new ProducerRecord<>("events", "theirs"));

@@ -73,6 +73,7 @@ final class SourceRig implements AutoCloseable {
     /** Each row is its values, joined by spaces. */
     void awaitRows(String sql, String... rows) {
         eventually(() -> assertThat(query(sql).stream().map(row -> String.join(" ", row)))
+                .as(() -> admin.status().sources().toString())
                 .containsExactly(rows));
     }
 

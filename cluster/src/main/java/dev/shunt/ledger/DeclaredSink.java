@@ -12,7 +12,7 @@ import java.util.TreeMap;
  * @param resetAtMillis when a person last had it start again, or 0
  */
 public record DeclaredSink(SinkSpec spec, long resetAtMillis) {
-    /** It passes over the edits of sources. */
+    /** It passes over the edits of sources. A sink that is only renamed keeps its reset, by which it knows its topic's note. */
     public static Map<String, DeclaredSink> edited(Map<String, DeclaredSink> sinks, List<DeclarationEdit> edits) {
         var after = new TreeMap<>(sinks);
         edits.stream()
@@ -20,7 +20,10 @@ public record DeclaredSink(SinkSpec spec, long resetAtMillis) {
                 .forEach(edit -> after.compute(
                         edit.name(),
                         (_, _) -> edit.sink()
-                                .map(spec -> new DeclaredSink(spec, 0))
+                                .map(spec -> sinks.values().stream()
+                                        .filter(old -> old.spec.equals(spec))
+                                        .findFirst()
+                                        .orElse(new DeclaredSink(spec, 0)))
                                 .orElse(null)));
         return after;
     }

@@ -6,6 +6,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.sources.compare.OriginTables;
 import dev.shunt.sources.connector.ConnectorCheck;
+import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.postgres.PostgresReader;
 import dev.shunt.sources.sink.ColumnMatcher;
 import dev.shunt.sources.sink.Halt;
@@ -43,7 +44,9 @@ final class OriginChecks {
                                     .equals(Optional.of(table.fields())))
                     .toList();
             if (isChanged && spec.kafka().isPresent()) {
-                return refusalOfConnector(spec, tables);
+                return refusalOfConnector(spec, tables).or(() -> refusalOfTypes(spec, tables));
+            } else if (spec.kafka().isPresent()) {
+                return refusalOfTypes(spec, tables);
             }
             var matchers = new TreeMap<String, ColumnMatcher>();
             tables.forEach(table -> matchers.put(spec.tables().get(table.name()), ColumnMatcher.of(spec, table)));
@@ -65,6 +68,22 @@ final class OriginChecks {
             case ConnectorCheck.Unknown _ -> ConnectorCheck.lackOfLogin(spec, Optional.empty(), featureLevel);
         };
         return refusal.or(() -> spec.kafka().flatMap(SourceSpec.Kafka::origin).flatMap(OriginTables::refusalOf));
+    }
+
+    private Optional<String> refusalOfTypes(SourceSpec spec, List<TableDefinition> tables) {
+        Optional<SourceSpec.Login> login = spec.kafka().flatMap(SourceSpec.Kafka::origin);
+        if (login.isEmpty()
+                || tables.isEmpty()
+                || !(ConnectorCheck.of(spec, tables, featureLevel) instanceof ConnectorCheck.Passed passed)) {
+            return Optional.empty();
+        }
+        return passed.settings()
+                .map(settings -> KafkaReader.originOf(login.get(), settings))
+                .flatMap(origin -> tables.stream()
+                        .flatMap(table -> OriginTables.refusalOf(
+                                origin, spec.tables().get(table.name()), table, ColumnMatcher.of(spec, table))
+                                .stream())
+                        .findFirst());
     }
 
     /** A new column is filled before the swap, and so under the declaration that is live until then. */

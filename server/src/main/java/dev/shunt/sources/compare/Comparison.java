@@ -88,7 +88,7 @@ public final class Comparison implements AutoCloseable {
                 table.rows().target().name(),
                 (name, _) -> table.rows().stale().isFull(table.rows().target().id())
                         ? name + " (too many rejected rows)"
-                        : there.describeUncompared().orElse(null));
+                        : null);
         try {
             return tables.compare(table, there, waits);
         } catch (SqlException _) {

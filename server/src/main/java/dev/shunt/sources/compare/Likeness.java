@@ -5,31 +5,88 @@ import dev.shunt.admin.Json;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Real;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import java.math.BigDecimal;
+import java.math.RoundingMode;
+import java.util.Base64;
+import java.util.BitSet;
+import java.util.List;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
 
 /** When two values count as the same, though Debezium and the server write them differently. */
-enum Likeness {
-    /** Debezium may send 1.50 as 1.5, and -0 as 0. */
-    EQUAL,
-    /** A {@code real} in a wider column has the digits that its sender happened to print. */
-    AS_REALS,
-    /** MySQL's JSON has other spaces in the log than in a query, and spells numbers and the fractions of times otherwise. */
-    AS_DOCUMENTS;
-
+final class Likeness {
     private static final Pattern IDLE_FRACTION = Pattern.compile("(:\\d\\d(?:\\.\\d*[1-9])?)\\.?0*$");
+    private static final Pattern QUOTED = Pattern.compile("\"([^\"]+)\"");
+
+    /** No printer of doubles gives more. */
+    private static final int DIGITS_OF_A_DOUBLE = 18;
+
+    /** Debezium may send 1.50 as 1.5, and -0 as 0. */
+    static final Likeness EQUAL = new Likeness(Likeness::ofNumber);
+
+    /** MySQL's JSON has other spaces in the log than in a query, and spells numbers and the fractions of times otherwise. */
+    static final Likeness AS_DOCUMENTS = ofDocument(Likeness::ofNode);
+
+    /** Debezium adds their coordinates once more, as bytes. */
+    static final Likeness AS_POINTS = ofDocument(
+            point -> List.of(point.path("x").asDouble() + 0.0, point.path("y").asDouble() + 0.0));
+
+    /** Debezium adds the coordinates of a point, and sends null for the reference system 0. */
+    static final Likeness AS_GEOMETRIES = ofDocument(
+            shape -> List.of(shape.path("wkb").asText(), shape.path("srid").asLong()));
+
+    /** They are in Base64, with the lowest byte first, and with or without the high bytes that are zero. */
+    static final Likeness AS_BITS =
+            ofText(text -> BitSet.valueOf(Base64.getDecoder().decode(text)).toString());
+
+    /** Their bounds are printed in the zone of the session. */
+    static final Likeness AS_RANGES_OF_MOMENTS = ofText(text -> QUOTED.matcher(text)
+            .replaceAll(bound -> ValueText.format(ValueText.parseIntoUtc(bound.group(1), Type.TIMESTAMP))));
+
+    private final UnaryOperator<Object> ofScalar;
+
+    private Likeness(UnaryOperator<Object> ofScalar) {
+        this.ofScalar = ofScalar;
+    }
+
+    /** For a column that keeps its sender's spelling of a value of this type, as a text keeps {@code 12:00} or {@code 12:00:00}. */
+    static Likeness as(Type.Kind kind) {
+        return ofText(text -> ValueText.format(ofNumber(ValueText.parseIntoUtc(text, Type.of(kind)))));
+    }
+
+    /** For MySQL's {@code DOUBLE(9, 2)}, of which a query gives 1.14 and the log 1.1400000000000001. */
+    static Likeness toDecimals(int scale) {
+        return ofText(text ->
+                new BigDecimal(text).setScale(scale, RoundingMode.HALF_UP).doubleValue());
+    }
 
     /** Equal for values that are alike. */
     Object usualForm(Object value) {
-        return value == null
-                ? null
-                : switch (this) {
-                    case EQUAL -> ofNumber(value);
-                    case AS_REALS -> ofNumber(value instanceof Double wide ? new Real(wide.floatValue()) : value);
-                    case AS_DOCUMENTS -> ofDocument(ValueText.format(value));
-                };
+        return switch (value) {
+            case null -> null;
+            case ArrayValue array -> ArrayValue.of(array.elements().stream().map(this::usualForm));
+            default -> ofScalar.apply(value);
+        };
+    }
+
+    private static Likeness ofText(Function<String, Object> usualForm) {
+        return new Likeness(value -> {
+            String text = ValueText.format(value);
+            try {
+                return usualForm.apply(text);
+            } catch (SqlException | IllegalArgumentException _) {
+                // It is then alike only to the same text.
+                return text;
+            }
+        });
+    }
+
+    private static Likeness ofDocument(Function<JsonNode, Object> usualForm) {
+        return ofText(text -> Json.write(usualForm.apply(Json.read(text, JsonNode.class))));
     }
 
     private static Object ofNumber(Object value) {
@@ -37,18 +94,8 @@ enum Likeness {
             case BigDecimal number -> number.stripTrailingZeros().toString();
             case Double number -> Double.toString(number + 0.0);
             case Real(float number) -> Float.toString(number + 0.0f);
-            case ArrayValue array -> ArrayValue.of(array.elements().stream().map(EQUAL::usualForm));
             default -> value;
         };
-    }
-
-    private static String ofDocument(String text) {
-        try {
-            return Json.write(ofNode(Json.read(text, JsonNode.class)));
-        } catch (SqlException _) {
-            // It then differs from every document of the origin's.
-            return text;
-        }
     }
 
     private static Object ofNode(JsonNode node) {
@@ -58,6 +105,9 @@ enum Likeness {
             return sorted;
         } else if (node.isArray()) {
             return node.valueStream().map(Likeness::ofNode).toList();
+        } else if (node.isIntegralNumber()
+                && node.decimalValue().stripTrailingZeros().precision() > DIGITS_OF_A_DOUBLE) {
+            return node;
         } else if (node.isNumber()) {
             return node.doubleValue() + 0.0;
         }

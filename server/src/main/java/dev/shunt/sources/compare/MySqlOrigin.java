@@ -3,7 +3,7 @@ package dev.shunt.sources.compare;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Passwords;
-import dev.shunt.value.Type;
+import dev.shunt.value.Type.Kind;
 import java.sql.Connection;
 import java.sql.ResultSet;
 import java.sql.SQLException;
@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
@@ -31,9 +32,20 @@ final class MySqlOrigin extends OriginServer {
 
     private static final Pattern PLAIN_LABELS = Pattern.compile("(?:'[^'?\\\\]*+',?)++\\)");
 
-    private static final Form BASE64 = new Form("replace(to_base64(%1$s), '\\n', '')", Optional.of("from_base64(?)"));
+    private static final Pattern DECIMALS = Pattern.compile("double\\(\\d+,(\\d+)\\)");
+    private static final Form PRINTED = new Form("%1$s");
+
+    /** The sum drops the zeros of a ZEROFILL. */
+    private static final Form NUMBER = new Form("%1$s + 0");
+
+    private static final Form FLOAT = new Form("%1$s + 0e0");
+    private static final Form FLAG = NUMBER.foundBy("(? IN ('1', 't'))");
+
+    /** An enum or a set is sorted by its number, but compared as text. This does both by the text, and so uses no index. */
+    private static final Form LABELS =
+            PRINTED.foundBy("CAST(CONVERT(%1$s USING utf8mb4) AS BINARY)", "CAST(? AS BINARY)");
     /** MySQL does not read the zone in {@code 12:00:00+00}. */
-    private static final Form MOMENT = new Form("%1$s", Optional.of("substring_index(?, '+', 1)"));
+    private static final Form MOMENT = PRINTED.foundBy("substring_index(?, '+', 1)");
 
     /** Empty until it has connected. */
     private String id = "";
@@ -144,55 +156,66 @@ final class MySqlOrigin extends OriginServer {
     }
 
     @Override
-    Optional<Form> formOf(String type, Type.Kind here, boolean sendsBase64) {
-        var printed = new Form("%1$s");
-        boolean isText = here == Type.Kind.TEXT;
-        if (type.startsWith("enum(")) {
-            // It is sorted by its number, but compared as text. The catalog has a question mark for a rare letter.
-            String labels = type.substring("enum(".length());
-            return new Form(
-                            "%1$s",
-                            Optional.of("field(CAST(? AS BINARY), " + labels)
-                                    .filter(_ -> PLAIN_LABELS.matcher(labels).matches()))
-                    .when(isText);
-        }
-        return switch (type) {
-            // The sum drops the zeros of a ZEROFILL.
+    Optional<Form> formOf(String type, Kind here, BytesAs bytes) {
+        return switch (type.replaceFirst("(?s)[( ].*", "")) {
             case "tinyint", "smallint", "mediumint", "int", "bigint", "year" ->
-                new Form("%1$s + 0", Optional.of("?").filter(_ -> here != Type.Kind.BOOLEAN))
-                        .when(here.number() || isText || here == Type.Kind.BOOLEAN);
-            case "char", "varchar", "tinytext", "text", "mediumtext", "longtext" ->
-                here == Type.Kind.CHAR && type.equals("char")
-                        ? Optional.of(new Form("%1$s", Optional.of("rtrim(?)")))
-                        : printed.ofText(here);
-            case "set" -> new Form("%1$s", Optional.empty()).when(isText);
-            case "float" ->
-                new Form("%1$s + 0e0")
-                        .loosely(Likeness.AS_REALS)
-                        .when(here == Type.Kind.REAL || here == Type.Kind.DOUBLE);
-            case "double" -> printed.loosely(Likeness.EQUAL).when(here == Type.Kind.DOUBLE);
-            case "bit(1)" -> new Form("%1$s + 0", Optional.empty()).when(here == Type.Kind.BOOLEAN);
-            case "json" ->
-                printed.loosely(Likeness.AS_DOCUMENTS)
-                        .when(isText || here == Type.Kind.JSONB || here == Type.Kind.JSON);
-            case "decimal" -> printed.when(here.number());
-            case "date" -> printed.when(here == Type.Kind.DATE);
-            case "time" -> printed.when(here == Type.Kind.TIME);
-            case "datetime", "timestamp" -> MOMENT.when(here == Type.Kind.TIMESTAMP || here == Type.Kind.TIMESTAMPTZ);
-            case "binary", "varbinary", "tinyblob", "blob", "mediumblob", "longblob" ->
-                BASE64.when(isText && sendsBase64);
+                Optional.of(here == Kind.BOOLEAN ? FLAG : NUMBER);
+            case "char", "varchar", "tinytext", "text", "mediumtext", "longtext" -> Optional.of(PRINTED);
+            case "enum" -> Optional.of(formOfEnum(type.substring("enum(".length())));
+            case "set" -> Optional.of(LABELS);
+            case "float" -> FLOAT.loosely(Likeness.as(Kind.REAL)).when(here == Kind.REAL || here == Kind.DOUBLE);
+            case "double" -> FLOAT.spelling(Kind.DOUBLE, here).map(form -> withDecimalsOf(type, form));
+            case "bit" ->
+                type.equals("bit(1)")
+                        ? FLAG.spelling(Kind.BOOLEAN, here)
+                        : Form.ofBits("bin(%1$s)").when(here == Kind.TEXT);
+            case "json" -> PRINTED.document(Likeness.AS_DOCUMENTS, here);
+            case "decimal" -> NUMBER.spelling(Kind.NUMERIC, here);
+            case "date" -> MOMENT.when(here == Kind.TEXT).or(() -> MOMENT.spelling(Kind.DATE, here));
+            // It can be negative, or longer than a day.
+            case "time" -> PRINTED.spelling(here == Kind.TIME ? Kind.TIME : Kind.INTERVAL, here);
+            case "datetime", "timestamp" -> MOMENT.spelling(Kind.TIMESTAMP, here);
+            case "binary", "varbinary", "tinyblob", "blob", "mediumblob", "longblob" -> Optional.of(formOfBytes(bytes));
+            case "geometry",
+                    "point",
+                    "linestring",
+                    "polygon",
+                    "multipoint",
+                    "multilinestring",
+                    "multipolygon",
+                    "geomcollection",
+                    "geometrycollection" ->
+                new Form(
+                                "concat('{\"srid\":', st_srid(%1$s), ',\"wkb\":\"', replace(to_base64(substring(%1$s, 5)), '\\n', ''), '\"}')")
+                        .document(Likeness.AS_GEOMETRIES, here);
             default -> Optional.empty();
+        };
+    }
+
+    /** The catalog has a question mark for a rare letter, so only plain labels can be turned into their numbers. */
+    private static Form formOfEnum(String labels) {
+        return PLAIN_LABELS.matcher(labels).matches() ? PRINTED.foundBy("field(CAST(? AS BINARY), " + labels) : LABELS;
+    }
+
+    private static Form withDecimalsOf(String type, Form form) {
+        Matcher decimals = DECIMALS.matcher(type);
+        return decimals.lookingAt() ? form.loosely(Likeness.toDecimals(Integer.parseInt(decimals.group(1)))) : form;
+    }
+
+    private static Form formOfBytes(BytesAs bytes) {
+        return switch (bytes) {
+            case BASE64 -> new Form("replace(to_base64(%1$s), '\\n', '')").foundBy("from_base64(?)");
+            case BASE64_FOR_URLS ->
+                new Form("replace(replace(replace(to_base64(%1$s), '\\n', ''), '+', '-'), '/', '_')")
+                        .foundBy("from_base64(replace(replace(?, '-', '+'), '_', '/'))");
+            // A UUID here is printed with dashes.
+            case HEX -> new Form("lower(hex(%1$s))").foundBy("unhex(replace(?, '-', ''))");
         };
     }
 
     @Override
     String quote(String identifier) {
         return '`' + identifier.replace("`", "``") + '`';
-    }
-
-    @Override
-    String anyTextOf(String quotedColumn) {
-        return "if(%s <=> NULL, NULL, '')".formatted(quotedColumn);
     }
 
     /** A transaction is logged before it commits, and holds its locks until then. */

@@ -2,9 +2,7 @@ package dev.shunt.sources.compare;
 
 import dev.shunt.database.Write;
 import dev.shunt.sources.compare.OriginServer.Column;
-import dev.shunt.sources.compare.OriginServer.Form;
 import dev.shunt.sources.sink.ColumnMatcher;
-import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import dev.shunt.value.RowCodec;
@@ -14,7 +12,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Comparator;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,21 +22,21 @@ import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Reads one table at the origin, and puts its rows and those here into one form. */
 final class OriginRows {
     private static final ByteBuffer UNREADABLE = ByteBuffer.allocate(1);
-    private static final int LONGEST_PLACE = 1_000;
+    private static final int KEYS_IN_A_QUERY = 50;
 
     private final OriginServer server;
     private final Target target;
     private final ColumnMatcher.Match match;
     private final String name;
-    /** The target's columns that the origin has, beginning with the key's in the order of its index there. */
+    /** See {@link ComparedColumns#followed}. */
     private final List<Integer> followed;
-    /** Of the others, only whether they are NULL is compared. */
+
     private final Map<Integer, Form> forms = new HashMap<>();
 
     private final Map<Integer, String> objections = new HashMap<>();
@@ -49,54 +47,36 @@ final class OriginRows {
     /** The key of the last row that a range has given, as the server prints it. */
     private List<String> last = List.of();
 
-    /** @param columns all that the table has there */
-    OriginRows(OriginServer server, Target target, List<Column> columns, boolean sendsBase64) {
+    /** @param columns those of which there is no refusal */
+    OriginRows(OriginServer server, Target target, ComparedColumns columns) {
         this.server = server;
         this.target = target;
-        List<String> names = columns.stream().map(Column::name).toList();
-        match = target.matcher().find(names);
-        name = columns.getFirst().schema() + "." + columns.getFirst().table();
-        followed = Stream.concat(
-                        target.keyColumns().stream()
-                                .filter(column -> match.field(column) != null)
-                                .sorted(Comparator.comparingInt(
-                                        column -> columns.get(names.indexOf(match.field(column)))
-                                                .keyRank())),
-                        IntStream.range(0, target.columns().size()).boxed())
-                .distinct()
-                .filter(column -> match.field(column) != null)
-                .toList();
+        match = columns.match();
+        name = String.join(".", columns.tableThere());
+        followed = columns.followed();
         var texts = new ArrayList<String>();
         for (int column : followed) {
-            String text = add(column, columns.get(names.indexOf(match.field(column))), sendsBase64);
+            String text =
+                    add(column, columns.there(column), columns.formOf(column).orElseThrow());
             // A row with a longer value is rejected, and the value might not fit the heap.
-            texts.add("left(" + text + ", " + (forms.containsKey(column) ? Write.MAX_ROW_BYTES : 1) + ")");
+            texts.add("left(" + text + ", " + Write.MAX_ROW_BYTES + ")");
         }
-        select = "SELECT %s FROM %s.%s t"
+        select = "SELECT %s FROM %s t"
                 .formatted(
-                        String.join(", ", texts),
-                        server.quote(columns.getFirst().schema()),
-                        server.quote(columns.getFirst().table()));
+                        texts.isEmpty() ? "1" : String.join(", ", texts),
+                        columns.tableThere().stream().map(server::quote).collect(Collectors.joining(".")));
     }
 
     /** Gives the expression for its text. */
-    private String add(int column, Column there, boolean sendsBase64) {
+    private String add(int column, Column there, Form form) {
         String quoted = "t." + server.quote(there.name());
-        Optional<Form> form = server.formOf(there.type(), kindOf(column).family(), sendsBase64);
-        form.ifPresent(known -> forms.put(column, known));
-        server.objectionTo(there).ifPresent(why -> {
-            if (form.isEmpty()) {
-                throw Halt.stopped("column %s of %s at the origin %s".formatted(there.name(), there.table(), why));
-            }
-            objections.put(column, " (which " + why + ")");
-        });
-        form.flatMap(Form::parameter)
-                .filter(_ -> target.keyColumns().contains(column))
-                .ifPresent(parameter -> {
-                    quotedKey.add(quoted);
-                    keyParameters.add(parameter);
-                });
-        return form.map(known -> known.text().formatted(quoted)).orElseGet(() -> server.anyTextOf(quoted));
+        forms.put(column, form);
+        server.objectionTo(there).ifPresent(why -> objections.put(column, " (which " + why + ")"));
+        if (target.keyColumns().contains(column)) {
+            quotedKey.add(form.lookup().orElseThrow().order().formatted(quoted));
+            keyParameters.add(form.lookup().orElseThrow().parameter());
+        }
+        return form.text().formatted(quoted);
     }
 
     /** Its name, with a likely cause if its values differ. */
@@ -108,42 +88,18 @@ final class OriginRows {
         return target.columns().get(column).type().kind();
     }
 
-    /** MySQL also hides those that the user may not read. */
-    List<String> lackingColumns() {
-        return target.namesAt(match.lacking());
-    }
-
     void requireAllColumns() {
         var _ = target.matcher().require(match.among(), name + " at the origin");
     }
 
     void requirePrivilege() throws SQLException {
         try {
-            if (isComparable()) {
-                var _ = server.query(select + " LIMIT 0");
-            }
+            var _ = server.query(select + " LIMIT 0");
         } catch (SQLException e) {
             if (!OriginServer.isOfConcurrentDdl(e)) {
                 throw e;
             }
         }
-    }
-
-    /** False if the type of its key is not known to find a row there. */
-    boolean isComparable() {
-        return target.hasRowId()
-                ? !forms.isEmpty()
-                : quotedKey.size() == target.keyColumns().size();
-    }
-
-    /** Such as {@code orders (shape, doc)}, or just {@code orders} for the whole table. */
-    Optional<String> describeUncompared() {
-        List<Integer> others =
-                followed.stream().filter(column -> !forms.containsKey(column)).toList();
-        return isComparable()
-                ? Optional.of("%s (%s)".formatted(target.name(), String.join(", ", target.namesAt(others))))
-                        .filter(_ -> !others.isEmpty())
-                : Optional.of(target.name());
     }
 
     /** In one query, for a table without a key. The parameter is as for {@link #find}. */
@@ -154,15 +110,14 @@ final class OriginRows {
         });
     }
 
-    /** Where the ranges have got. Empty if that is too long to be written with every commit. */
+    /** Where the ranges have got. */
     List<String> place() {
-        return last.stream().mapToInt(String::length).sum() <= LONGEST_PLACE ? last : List.of();
+        return last;
     }
 
-    /** False if that is no {@link #place} in this table. */
-    boolean goOnAfter(List<String> place) {
+    /** The ranges begin again if that is no {@link #place} in this table. */
+    void goOnAfter(List<String> place) {
         last = place.size() == quotedKey.size() ? place : List.of();
-        return !last.isEmpty();
     }
 
     /** Gives up to so many more rows, in the order of the origin's key. False once there are no more. */
@@ -182,22 +137,34 @@ final class OriginRows {
         return count.get() == rows;
     }
 
-    /** @param seesAllThatIsLogged whether to wait for a transaction that has been logged, but not yet committed */
-    Optional<Row> find(Row like, boolean seesAllThatIsLogged) throws SQLException {
-        var found = new ArrayList<Row>();
-        server.query(
-                select
-                        + IntStream.range(0, quotedKey.size())
-                                .mapToObj(at -> quotedKey.get(at) + " = " + keyParameters.get(at))
-                                .collect(Collectors.joining(" AND ", " WHERE ", ""))
-                        + (seesAllThatIsLogged ? server.seeingAllThatIsLogged() : ""),
-                followed.stream()
-                        .limit(quotedKey.size())
-                        .map(column -> ValueText.format(like.keyRow().get(column)))
-                        .toList(),
-                texts -> parse(texts, this::detailedRowOf).ifPresent(found::add));
-        // A collation may take 'a' for 'A'.
-        return found.stream().filter(row -> row.key().equals(like.key())).findFirst();
+    /**
+     * By their keys, the rows that have the keys of these. There may be others too, as a collation may take 'a' for 'A'.
+     *
+     * @param seesAllThatIsLogged whether to wait for a transaction that has been logged, but not yet committed
+     */
+    Map<ByteBuffer, Row> find(List<Row> like, boolean seesAllThatIsLogged) throws SQLException {
+        String hasKey = IntStream.range(0, quotedKey.size())
+                .mapToObj(at -> quotedKey.get(at) + " = " + keyParameters.get(at))
+                .collect(Collectors.joining(" AND "));
+        var found = new HashMap<ByteBuffer, Row>();
+        for (List<Row> some :
+                like.stream().gather(Gatherers.windowFixed(KEYS_IN_A_QUERY)).toList()) {
+            server.query(
+                    select + " WHERE " + String.join(" OR ", Collections.nCopies(some.size(), hasKey))
+                            + (seesAllThatIsLogged ? server.seeingAllThatIsLogged() : ""),
+                    some.stream()
+                            .flatMap(row ->
+                                    followed.stream().limit(quotedKey.size()).map(column -> textOf(row, column)))
+                            .toList(),
+                    texts -> parse(texts, this::detailedRowOf).ifPresent(row -> found.putIfAbsent(row.key(), row)));
+        }
+        return found;
+    }
+
+    /** The padding of a CHAR is not the origin's. */
+    private String textOf(Row row, int keyColumn) {
+        String text = ValueText.format(row.keyRow().get(keyColumn));
+        return kindOf(keyColumn) == Type.Kind.CHAR ? text.replaceFirst(" +$", "") : text;
     }
 
     Row rowOf(Object[] values) {
@@ -221,9 +188,7 @@ final class OriginRows {
 
     private ByteBuffer digestOf(Object[] values, List<Integer> columns) {
         byte[] encoded = RowCodec.encode(columns.stream()
-                .map(column -> forms.containsKey(column)
-                        ? forms.get(column).likeness().usualForm(values[column])
-                        : values[column] == null)
+                .map(column -> forms.get(column).likeness().usualForm(values[column]))
                 .toArray());
         return ByteBuffer.allocate(Long.BYTES)
                 .putLong(0, UUID.nameUUIDFromBytes(encoded).getLeastSignificantBits());
@@ -253,12 +218,14 @@ final class OriginRows {
     /** Says why it could not go on, if it could not. */
     private Optional<String> parseInto(Object[] values, String[] texts) {
         try {
-            for (int at = 0; at < texts.length; at++) {
+            for (int at = 0; at < followed.size(); at++) {
                 int column = followed.get(at);
                 if (kindOf(column).isArray() && texts[at] != null && texts[at].startsWith("[")) {
                     throw new Unreadable(target.columns().get(column), "the array does not begin at 1");
                 }
-                values[column] = forms.containsKey(column) ? target.parse(column, texts[at]) : texts[at];
+                values[column] = texts[at] == null
+                        ? null
+                        : target.parse(column, forms.get(column).asSent().apply(texts[at]));
             }
             return Optional.empty();
         } catch (Unreadable why) {

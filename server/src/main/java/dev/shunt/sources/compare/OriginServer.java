@@ -30,38 +30,6 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
     /** @param keyRank orders the columns of the table's key as its index does */
     record Column(String schema, String table, String name, String type, int keyRank) {}
 
-    /**
-     * How to get the text of a column that gives the same value here as what Debezium sends.
-     *
-     * @param text an expression, with {@code %1$s} for the column
-     * @param parameter turns such a text back. Empty if rows cannot be found and ordered by it
-     */
-    record Form(String text, Optional<String> parameter, Likeness likeness) {
-        Form(String text, Optional<String> parameter) {
-            this(text, parameter, Likeness.EQUAL);
-        }
-
-        Form(String text) {
-            this(text, Optional.of("?"));
-        }
-
-        /** It cannot be in a key. */
-        Form loosely(Likeness alike) {
-            return new Form(text, Optional.empty(), alike);
-        }
-
-        Optional<Form> when(boolean holds) {
-            return Optional.of(this).filter(_ -> holds);
-        }
-
-        /** The same text gives the same value of any type, but only some types print it again as it was. */
-        Optional<Form> ofText(Type.Kind here) {
-            boolean printsAlike =
-                    Set.of(Type.Kind.TEXT, Type.Kind.BIGINT, Type.Kind.UUID).contains(here);
-            return Optional.of(new Form(text, parameter.filter(_ -> printsAlike)));
-        }
-    }
-
     private final SourceSpec.Login login;
     /** Null until the first query. */
     private Connection connection;
@@ -105,10 +73,7 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
     abstract String columnsQuery();
 
     /** Empty if no such text is known. {@code here} is the family of the column here. */
-    abstract Optional<Form> formOf(String type, Type.Kind here, boolean sendsBase64);
-
-    /** An expression for a text that is NULL just if this column of any type is. */
-    abstract String anyTextOf(String quotedColumn);
+    abstract Optional<Form> formOf(String type, Type.Kind here, BytesAs bytes);
 
     abstract String quote(String identifier);
 

@@ -2,8 +2,11 @@ package dev.shunt.sources.compare;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.sources.sink.ColumnMatcher;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.TableRows;
+import dev.shunt.sources.sink.Target;
 import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
@@ -19,11 +22,9 @@ public final class OriginTables {
 
     /**
      * @param topicOf gives the topic of {@code SCHEMA.TABLE}
-     * @param sendsBase64 for bytes
      * @param remedy for changes that have been lost
      */
-    public record Connector(
-            SourceSpec.Login login, UnaryOperator<String> topicOf, boolean sendsBase64, String remedy) {}
+    public record Connector(SourceSpec.Login login, UnaryOperator<String> topicOf, BytesAs bytes, String remedy) {}
 
     /**
      * @param doubt why it may be wrong, if there is a reason
@@ -31,24 +32,24 @@ public final class OriginTables {
      */
     public record Table(TableRows rows, String topic, Optional<String> doubt, Need need, Function<String, Halt> stop) {}
 
-    /** What must be comparable, or else the source stops. */
+    /** What a doubt needs in order to be settled. */
     public enum Need {
         NOTHING,
-        NULLS,
+        /** Those of all rows, so that a table with too many rejected ones stops the source. */
         VALUES
     }
 
     private final Connector connector;
     private final SourceSpec.Login login;
     private final List<Table> tables;
-    private final Map<String, List<String>> places;
+    private final Map<String, Place> places;
 
     public OriginTables(Connector connector, List<Table> tables) {
         this(connector, tables, new HashMap<>());
     }
 
-    /** @param places by topic, the origin's key up to which a round has got. It goes on from those, and keeps them up to date */
-    public OriginTables(Connector connector, List<Table> tables, Map<String, List<String>> places) {
+    /** @param places by topic, how far a round has got. It goes on from those, and keeps them up to date */
+    public OriginTables(Connector connector, List<Table> tables, Map<String, Place> places) {
         this.places = places;
         this.connector = connector;
         this.tables = tables;
@@ -57,10 +58,28 @@ public final class OriginTables {
 
     /** Why any source with this login would stop. Empty also if the server is out of reach. */
     public static Optional<String> refusalOf(SourceSpec.Login login) {
-        Halt halt;
-        try (OriginServer server = OriginServer.open(login)) {
+        return refusalBy(login, server -> {
             server.requirePrivileges();
             return server.lossySetting();
+        });
+    }
+
+    /** The same, for one that follows this topic into this table. */
+    public static Optional<String> refusalOf(
+            Connector connector, String topic, TableDefinition table, ColumnMatcher matcher) {
+        return refusalBy(
+                connector.login,
+                server -> find(connector, topic, table, matcher, server).flatMap(ComparedColumns::refusal));
+    }
+
+    private interface Check {
+        Optional<String> refusalAt(OriginServer server) throws SQLException;
+    }
+
+    private static Optional<String> refusalBy(SourceSpec.Login login, Check check) {
+        Halt halt;
+        try (OriginServer server = OriginServer.open(login)) {
+            return check.refusalAt(server);
         } catch (SQLException e) {
             halt = OriginServer.haltFor(login, e);
         } catch (Halt e) {
@@ -75,9 +94,9 @@ public final class OriginTables {
             server.requirePrivileges();
             requireSettings(server);
             for (Table table : tables) {
-                Optional<OriginRows> found = find(table, server);
+                Optional<ComparedColumns> found = find(table, server);
                 if (found.isPresent()) {
-                    found.get().requirePrivilege();
+                    rowsOf(table, found.get(), server).requirePrivilege();
                 }
             }
         } catch (SQLException e) {
@@ -124,27 +143,37 @@ public final class OriginTables {
     }
 
     OriginRows require(Table table, Waits waits) throws SQLException, InterruptedException {
-        Optional<OriginRows> found = find(table, waits.server());
-        if (found.filter(rows -> rows.lackingColumns().isEmpty()).isEmpty()) {
+        Optional<ComparedColumns> found = find(table, waits.server());
+        if (found.filter(columns ->
+                        columns.match().lacking().isEmpty() && columns.refusal().isEmpty())
+                .isEmpty()) {
             // The stream may tell better what has become of it.
             waits.awaitStream();
             found = find(table, waits.server());
         }
-        found.filter(rows ->
-                        table.need == Need.NOTHING && !rows.lackingColumns().isEmpty())
-                .ifPresent(rows -> {
-                    throw Halt.stopped(
-                            ("%1$s shows no column %2$s of %3$s to %4$s; grant that user SELECT on it, or if it was renamed,"
-                                            + " declare columns.%3$s.%2$s = [\"NAME\", \"%2$s\"]")
-                                    .formatted(
-                                            login.url(),
-                                            rows.lackingColumns().getFirst(),
-                                            table.rows.target().name(),
-                                            login.user()));
-                });
-        return found.orElseThrow(() -> Halt.stopped(
+        ComparedColumns columns = found.orElseThrow(() -> Halt.stopped(
                 "%s shows no table %s to %s; unless it was dropped or renamed, grant that user SELECT on it"
                         .formatted(login.url(), nameIn(connector, table.topic), login.user())));
+        // MySQL also hides those that the user may not read.
+        List<String> lacking = table.rows.target().namesAt(columns.match().lacking());
+        if (table.need == Need.NOTHING && !lacking.isEmpty()) {
+            throw Halt.stopped(
+                    ("%1$s shows no column %2$s of %3$s to %4$s; grant that user SELECT on it, or if it was renamed,"
+                                    + " declare columns.%3$s.%2$s = [\"NAME\", \"%2$s\"]")
+                            .formatted(
+                                    login.url(),
+                                    lacking.getFirst(),
+                                    table.rows.target().name(),
+                                    login.user()));
+        }
+        return rowsOf(table, columns, waits.server());
+    }
+
+    private static OriginRows rowsOf(Table table, ComparedColumns columns, OriginServer server) {
+        columns.refusal().ifPresent(why -> {
+            throw Halt.stopped(why);
+        });
+        return new OriginRows(server, table.rows.target(), columns);
     }
 
     /** It halts the source at a difference. False if it could not tell this time. */
@@ -158,24 +187,19 @@ public final class OriginTables {
                                 .formatted(
                                         table.doubt.orElseThrow(), here.target().name(), connector.remedy));
             }
-            there.describeUncompared()
-                    .filter(_ -> table.need == Need.VALUES || !there.isComparable())
-                    .ifPresent(blind -> {
-                        throw table.stop.apply(
-                                "%s, and the types of %s keep that from being compared with the origin; %s"
-                                        .formatted(table.doubt.orElseThrow(), blind, connector.remedy));
-                    });
-        }
-        if (!there.isComparable()) {
-            return true;
         }
         try {
             Verdict verdict = here.target().hasRowId()
                     ? new KeylessRound(here, there, waits).run()
                     : new Round(here, there, waits)
                             .run(
-                                    places.getOrDefault(table.topic, List.of()),
-                                    key -> places.compute(table.topic, (_, _) -> key.isEmpty() ? null : key));
+                                    places.getOrDefault(table.topic, Place.BEGINNING),
+                                    place -> places.compute(
+                                            table.topic, (_, _) -> place.equals(Place.BEGINNING) ? null : place));
+            if (verdict instanceof Verdict.Different) {
+                // What mends this row may spoil one that the round has passed.
+                places.remove(table.topic);
+            }
             return switch (verdict) {
                 case Verdict.Equal _ -> true;
                 case Verdict.OriginBehind _ -> false;
@@ -230,10 +254,17 @@ public final class OriginTables {
         return columns;
     }
 
-    private Optional<OriginRows> find(Table table, OriginServer server) throws SQLException {
-        return Optional.of(columnsOf(connector, table.topic, server))
+    private Optional<ComparedColumns> find(Table table, OriginServer server) throws SQLException {
+        Target target = table.rows.target();
+        return find(connector, table.topic, target.definition(), target.matcher(), server);
+    }
+
+    private static Optional<ComparedColumns> find(
+            Connector connector, String topic, TableDefinition table, ColumnMatcher matcher, OriginServer server)
+            throws SQLException {
+        return Optional.of(columnsOf(connector, topic, server))
                 .filter(columns -> !columns.isEmpty())
-                .map(columns -> new OriginRows(server, table.rows.target(), columns, connector.sendsBase64));
+                .map(columns -> new ComparedColumns(server, connector.bytes, table, matcher, columns));
     }
 
     private static String nameIn(Connector connector, String topic) {

@@ -9,6 +9,7 @@ import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Base64;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -40,36 +41,68 @@ final class Round {
     }
 
     /**
-     * @param after where an earlier round was cut short, if one was. Only the origin's rows after it are then looked at
-     * @param reached is told such places, and an empty one at the end
+     * @param from where an earlier round was cut short, or else the beginning
+     * @param reached is told such places, and the beginning at the end
      */
-    Verdict run(List<String> after, Consumer<List<String>> reached) throws SQLException, InterruptedException {
-        boolean isWhole = !origin.goOnAfter(after);
-        int ranges = 0;
+    Verdict run(Place from, Consumer<Place> reached) throws SQLException, InterruptedException {
         try (ScratchMap here = landed.scratchMap()) {
             landed.forEach(values -> {
                 Row row = origin.rowOf(values);
                 here.put(row.key().array(), encode(row));
             });
-            Verdict found = new Verdict.Equal();
-            for (boolean hasMore = true; hasMore && found instanceof Verdict.Equal; ) {
-                waits.rest();
-                hasMore = origin.nextRange(RANGE_ROWS, row -> tickOff(row, here));
-                if (++ranges % RANGES_BETWEEN_PLACES == 0 || suspects.size() >= MOST_SUSPECTS || !hasMore) {
-                    found = checkSuspects();
-                    if (found instanceof Verdict.Equal) {
-                        reached.accept(hasMore ? origin.place() : List.of());
-                    }
-                }
-            }
-            for (var entry = here.ceiling(new byte[0]);
-                    isWhole && entry != null && found instanceof Verdict.Equal;
-                    entry = here.ceiling(Arrays.copyOf(entry.getKey(), entry.getKey().length + 1))) {
-                decode(entry.getKey(), entry.getValue()).ifPresent(suspects::add);
-                found = suspects.size() < MOST_SUSPECTS ? found : checkSuspects();
-            }
-            return found instanceof Verdict.Equal ? checkSuspects() : found;
+            Verdict found = from.here().isEmpty() ? passThere(from.there(), here, reached) : new Verdict.Equal();
+            return found instanceof Verdict.Equal
+                    ? passHere(Base64.getDecoder().decode(from.here().orElse("")), here, reached)
+                    : found;
         }
+    }
+
+    /** Goes through the origin's rows, and ticks off those here. */
+    private Verdict passThere(List<String> after, ScratchMap here, Consumer<Place> reached)
+            throws SQLException, InterruptedException {
+        origin.goOnAfter(after);
+        Verdict found = new Verdict.Equal();
+        boolean hasMore = true;
+        for (int ranges = 1; hasMore && found instanceof Verdict.Equal; ranges++) {
+            waits.rest();
+            hasMore = origin.nextRange(RANGE_ROWS, row -> tickOff(row, here));
+            if (!hasMore) {
+                found = checkUpTo(placeAfter(new byte[0]), reached);
+            } else if (ranges % RANGES_BETWEEN_PLACES == 0 || suspects.size() >= MOST_SUSPECTS) {
+                found = checkUpTo(new Place(origin.place(), Optional.empty()), reached);
+            }
+        }
+        return found;
+    }
+
+    /** Looks up the rows here that are not ticked off. After a restart, those include all that the earlier run had ticked off. */
+    private Verdict passHere(byte[] after, ScratchMap here, Consumer<Place> reached)
+            throws SQLException, InterruptedException {
+        for (var entry = here.ceiling(after);
+                entry != null;
+                entry = here.ceiling(Arrays.copyOf(entry.getKey(), entry.getKey().length + 1))) {
+            decode(entry.getKey(), entry.getValue()).ifPresent(suspects::add);
+            if (suspects.size() >= MOST_SUSPECTS) {
+                Verdict found = checkUpTo(placeAfter(entry.getKey()), reached);
+                if (!(found instanceof Verdict.Equal)) {
+                    return found;
+                }
+                waits.rest();
+            }
+        }
+        return checkUpTo(Place.BEGINNING, reached);
+    }
+
+    private static Place placeAfter(byte[] keyHere) {
+        return new Place(List.of(), Optional.of(Base64.getEncoder().encodeToString(keyHere)));
+    }
+
+    private Verdict checkUpTo(Place place, Consumer<Place> reached) throws SQLException, InterruptedException {
+        Verdict found = checkSuspects();
+        if (found instanceof Verdict.Equal && place.isShort()) {
+            reached.accept(place);
+        }
+        return found;
     }
 
     private void tickOff(Row there, ScratchMap here) {
@@ -101,12 +134,11 @@ final class Round {
 
     private List<Difference> differences(List<Row> rows, KeyWatch watch, boolean seesAllThatIsLogged)
             throws SQLException, InterruptedException {
+        List<Row> leftAlone =
+                rows.stream().filter(suspect -> isLeftAlone(suspect, watch)).toList();
+        Map<ByteBuffer, Row> found = origin.find(leftAlone, seesAllThatIsLogged);
         var there = new LinkedHashMap<Row, Optional<Row>>();
-        for (Row suspect : rows) {
-            if (isLeftAlone(suspect, watch)) {
-                there.put(suspect, origin.find(suspect, seesAllThatIsLogged));
-            }
-        }
+        leftAlone.forEach(suspect -> there.put(suspect, Optional.ofNullable(found.get(suspect.key()))));
         if (there.isEmpty() || differencesFrom(there, watch).isEmpty()) {
             return List.of();
         }

@@ -11,7 +11,7 @@ sealed interface Doubt {
     /**
      * Changes may have been lost, at any time up to now.
      *
-     * @param isExplained whether harmless DDL is likely to have left the trace. What cannot be compared then passes
+     * @param isExplained whether harmless DDL is likely to have left the trace. A table with too many rejected rows then passes
      */
     record OfTheStream(String why, boolean isExplained) implements Doubt {}
 

@@ -2,10 +2,13 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.sources.sink.Halt;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.ToLongFunction;
+import java.util.stream.Stream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetOutOfRangeException;
@@ -50,8 +53,10 @@ final class Holes {
         if (records.size() >= to - from) {
             return;
         }
-        TopicAdmin.Cleanup cleanup = atStart.compacts() ? atStart : recentCleanupOf(partition.topic());
-        if (!cleanup.compacts()) {
+        Optional<Duration> tombstoneLife = Stream.of(atStart, recentCleanupOf(partition.topic()))
+                .flatMap(cleanup -> cleanup.tombstoneLife().stream())
+                .min(Comparator.naturalOrder());
+        if (tombstoneLife.isEmpty()) {
             return;
         }
         int whole = 0;
@@ -62,7 +67,7 @@ final class Holes {
         if (!isCompacted(partition, first, to)) {
             return;
         } else if (System.currentTimeMillis() - currentAtMillis
-                > cleanup.tombstoneLife().orElseThrow().toMillis()) {
+                > tombstoneLife.get().toMillis()) {
             throw Halt.untilReset(
                     List.of(partition.topic()),
                     ("topic %s, partition %d lacks records after offset %d, and the source is further behind"
@@ -94,7 +99,7 @@ final class Holes {
         return open.keySet().stream().anyMatch(partition -> partition.topic().equals(topic));
     }
 
-    /** Compaction may be turned on during a run. Each of Kafka's transactions leaves a hole, so not every one may cost a request. */
+    /** The settings may change during a run. Each of Kafka's transactions leaves a hole, so not every one may cost a request. */
     private TopicAdmin.Cleanup recentCleanupOf(String topic) {
         if (System.nanoTime() - askedAt > ASK_EVERY.toNanos()) {
             cleanups.clear();

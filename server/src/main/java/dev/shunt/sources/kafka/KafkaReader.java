@@ -1,6 +1,8 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.compare.BytesAs;
+import dev.shunt.sources.compare.OriginTables;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
@@ -23,6 +25,15 @@ public final class KafkaReader {
     private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private KafkaReader() {}
+
+    /** The origin of a connector with these settings. */
+    public static OriginTables.Connector originOf(SourceSpec.Login login, Map<String, String> connector) {
+        return new OriginTables.Connector(
+                login,
+                table -> Ends.topicOf(connector.get("topic.prefix"), table),
+                BytesAs.under(connector),
+                OriginTable.TAKE_A_SNAPSHOT);
+    }
 
     /** Ends only by throwing. */
     public static void run(SourceSpec.Kafka spec, Sink sink) {

@@ -6,6 +6,7 @@ import dev.shunt.sources.compare.Comparison;
 import dev.shunt.sources.compare.OriginTables;
 import dev.shunt.sources.compare.OriginTables.Need;
 import dev.shunt.sources.compare.Pace;
+import dev.shunt.sources.compare.Place;
 import dev.shunt.sources.compare.PostgresCatalog;
 import dev.shunt.sources.compare.StreamProgress;
 import dev.shunt.sources.connector.ConnectorCheck;
@@ -31,7 +32,7 @@ final class OriginLook implements AutoCloseable {
             Optional<BinlogWatch.Mark> binlog,
             Map<String, PostgresCatalog.Stamps> stamps,
             Map<String, String> narrowKeys,
-            Optional<Map<String, List<String>>> comparedUpTo) {
+            Optional<Map<String, Place>> compared) {
         static final Seen NOTHING = new Seen(Optional.empty(), Map.of(), Map.of(), Optional.empty());
     }
 
@@ -40,7 +41,7 @@ final class OriginLook implements AutoCloseable {
     private final Map<String, String> connector;
     private final List<OriginTable> tables;
     /** By topic. It is shared with the thread of {@link #rounds}. */
-    private Map<String, List<String>> comparedUpTo = new ConcurrentHashMap<>();
+    private Map<String, Place> comparedUpTo = new ConcurrentHashMap<>();
 
     private Optional<BinlogWatch> binlog = Optional.empty();
     private Optional<StampWatch> stamps = Optional.empty();
@@ -51,17 +52,12 @@ final class OriginLook implements AutoCloseable {
         this.sink = sink;
         this.connector = connector;
         this.tables = tables;
-        origin = spec.origin()
-                .map(login -> new OriginTables.Connector(
-                        login,
-                        table -> Ends.topicOf(connector.get("topic.prefix"), table),
-                        connector.getOrDefault("binary.handling.mode", "bytes").matches("(?i)bytes|base64"),
-                        OriginTable.TAKE_A_SNAPSHOT));
+        origin = spec.origin().map(login -> KafkaReader.originOf(login, connector));
     }
 
     /** Checks the origin's settings and catalog, before anything lands. */
     void begin(Seen start) {
-        start.comparedUpTo.ifPresent(comparedUpTo::putAll);
+        start.compared.ifPresent(comparedUpTo::putAll);
         comparedUpTo.keySet().retainAll(sink.record().spec().tables().values());
         requireLogin();
         origin.ifPresent(known -> {
@@ -181,7 +177,7 @@ final class OriginLook implements AutoCloseable {
             case Doubt.OfACopy _ ->
                 new OriginTables.Table(table, topicOf(table), Optional.empty(), Need.NOTHING, Halt::stopped);
             case Doubt.OfNulls(String why) ->
-                new OriginTables.Table(table, topicOf(table), Optional.of(why), Need.NULLS, Halt::stopped);
+                new OriginTables.Table(table, topicOf(table), Optional.of(why), Need.VALUES, Halt::stopped);
             case Doubt.OfTheStream(String why, boolean isExplained) ->
                 lastingly(table, Optional.of(why), isExplained ? Need.NOTHING : Need.VALUES);
         };

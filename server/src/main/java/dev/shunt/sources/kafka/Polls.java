@@ -1,5 +1,6 @@
 package dev.shunt.sources.kafka;
 
+import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.SourceBuffers;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -7,10 +8,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Properties;
 import org.apache.kafka.clients.consumer.Consumer;
+import org.apache.kafka.clients.consumer.ConsumerConfig;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
 import org.apache.kafka.clients.consumer.KafkaConsumer;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
+import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
 import org.apache.kafka.common.header.Header;
 import org.apache.kafka.common.header.Headers;
@@ -30,9 +33,12 @@ public final class Polls {
 
     private Polls() {}
 
-    /** Only such a consumer's polls can be ended by their bytes. */
+    /** Only such a consumer's polls can be ended by their bytes, and only its records have an {@link InflationLimit}. */
     public static Consumer<byte[], byte[]> newConsumer(Properties properties) {
-        return new KafkaConsumer<>(properties, new MeteredDeserializer(), new MeteredDeserializer());
+        properties.put(ConsumerConfig.GROUP_PROTOCOL_CONFIG, "classic");
+        var consumer = new KafkaConsumer<>(properties, new MeteredDeserializer(), new MeteredDeserializer());
+        InflationLimit.imposeOn(consumer);
+        return consumer;
     }
 
     /**
@@ -46,7 +52,7 @@ public final class Polls {
         long bytes = 0;
         ConsumerRecords<byte[], byte[]> few;
         do {
-            few = takeFew(consumer, taken.isEmpty() ? timeout : Duration.ZERO);
+            few = taken.isEmpty() ? takeFew(consumer, timeout) : takeMore(consumer);
             next.putAll(few.nextOffsets());
             for (TopicPartition partition : few.partitions()) {
                 for (ConsumerRecord<byte[], byte[]> record : few.records(partition)) {
@@ -65,7 +71,26 @@ public final class Polls {
 
     /** One poll. All its records but the last come to at most {@link #MOST_BYTES}. */
     public static ConsumerRecords<byte[], byte[]> takeFew(Consumer<byte[], byte[]> consumer, Duration timeout) {
-        return MeteredDeserializer.within(SourceBuffers.OF_PROCESS.sizeOf(MOST_BYTES), () -> consumer.poll(timeout));
+        try {
+            return MeteredDeserializer.within(
+                    SourceBuffers.OF_PROCESS.sizeOf(MOST_BYTES), () -> consumer.poll(timeout));
+        } catch (KafkaException e) {
+            if (e.getCause() instanceof InflationLimit.Refusal refusal) {
+                // Only its message tells the partition.
+                throw Halt.stopped("in %s, %s"
+                        .formatted(e.getMessage().replaceFirst(".* from (\\S+)\\. .*", "$1"), refusal.getMessage()));
+            }
+            throw e;
+        }
+    }
+
+    /** The records before one that stops the source are still to land. The next poll meets it again. */
+    private static ConsumerRecords<byte[], byte[]> takeMore(Consumer<byte[], byte[]> consumer) {
+        try {
+            return takeFew(consumer, Duration.ZERO);
+        } catch (Halt _) {
+            return ConsumerRecords.empty();
+        }
     }
 
     private static long bytesOf(ConsumerRecord<byte[], byte[]> record) {

@@ -275,8 +275,7 @@ final class TopicReader {
     }
 
     private void pollFreely() {
-        ConsumerRecords<byte[], byte[]> records =
-                Polls.take(consumer, sink.hasPending() && !isHolding() ? Duration.ZERO : POLL, Polls.MOST_BYTES);
+        ConsumerRecords<byte[], byte[]> records = fetch(sink.hasPending() && !isHolding() ? Duration.ZERO : POLL);
         if (!records.isEmpty() && watch.findsOneIn(records)) {
             // These are fetched again, with the first cut.
             commit();
@@ -305,7 +304,7 @@ final class TopicReader {
         consumer.pause(assigned);
         consumer.resume(unfinished);
         // With all of them paused, this only waits.
-        takeAll(Polls.take(consumer, ahead.isBusy() ? Duration.ZERO : POLL, Polls.MOST_BYTES));
+        takeAll(fetch(ahead.isBusy() ? Duration.ZERO : POLL));
         if (readingCut && shortOfCut().isEmpty()) {
             topics.values().forEach(TopicProgress::finishCut);
             readingCut = false;
@@ -342,11 +341,23 @@ final class TopicReader {
                 topic.skipTo(partition.partition(), next.offset(), next.leaderEpoch());
             });
         } catch (Halt halt) {
-            if (halt.state() == State.STOPPED) {
-                commit();
-            }
-            throw halt;
+            throw commitBefore(halt);
         }
+    }
+
+    private ConsumerRecords<byte[], byte[]> fetch(Duration timeout) {
+        try {
+            return Polls.take(consumer, timeout, Polls.MOST_BYTES);
+        } catch (Halt halt) {
+            throw commitBefore(halt);
+        }
+    }
+
+    private Halt commitBefore(Halt halt) {
+        if (halt.state() == State.STOPPED) {
+            commit();
+        }
+        return halt;
     }
 
     private void take(ConsumerRecord<byte[], byte[]> record) {

@@ -1,6 +1,7 @@
 package dev.shunt.sources.sink;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
@@ -85,6 +86,10 @@ public final class Target {
         return byFormerId.entrySet().stream()
                 .filter(entry -> ids.containsKey(entry.getKey()))
                 .collect(Collectors.toMap(entry -> ids.get(entry.getKey()), Map.Entry::getValue));
+    }
+
+    public TableDefinition definition() {
+        return table.definition();
     }
 
     public List<ColumnDefinition> columns() {

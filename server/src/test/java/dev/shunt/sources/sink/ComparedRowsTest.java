@@ -9,11 +9,12 @@ import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.session.FakeDatabase;
+import dev.shunt.sources.compare.BytesAs;
 import dev.shunt.sources.compare.LogEnd;
 import dev.shunt.sources.compare.OriginTables;
 import dev.shunt.sources.compare.Pace;
+import dev.shunt.sources.compare.Place;
 import dev.shunt.sources.compare.StreamProgress;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.Postgres;
 import java.nio.ByteBuffer;
 import java.sql.Connection;
@@ -31,7 +32,6 @@ import java.util.function.Consumer;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Compares rows with a real PostgreSQL's. The stream is played by hand: it brings changes only while the comparison waits for it. */
 class ComparedRowsTest {
@@ -42,7 +42,7 @@ class ComparedRowsTest {
     private final Map<Object, Object[]> here = new HashMap<>();
     private final List<KeyWatch> watches = new ArrayList<>();
     private final Deque<Object[]> backlog = new ArrayDeque<>();
-    private final Map<String, List<String>> places = new HashMap<>();
+    private final Map<String, Place> places = new HashMap<>();
     private OriginTables.Need need = OriginTables.Need.NOTHING;
     private StaleRows stale = StaleRows.NONE;
     private int restsLeft = Integer.MAX_VALUE;
@@ -144,7 +144,31 @@ class ComparedRowsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "of a rare type, only NULL is compared", withExceptions = BrokenPromise.class)
+    void andStillFindsARowThatTheOriginLacks() {
+        unlogged("INSERT INTO t SELECT generate_series(2501, 130000), 0; DELETE FROM t WHERE id = 99999");
+        for (int id = 2501; id <= 130_000; id++) {
+            land(row(id, 0));
+        }
+        Throwable end;
+        int runs = 0;
+        do {
+            restsLeft = 60;
+            end = catchThrowable(this::compare);
+        } while (end != null && end.getMessage().equals("cut short") && ++runs < 6);
+        assertThat(end).hasMessageContaining("row (99999) of t is not at the origin");
+    }
+
+    @Test
+    void aTypeThatCannotBeComparedIsRefused() {
+        unlogged("ALTER TABLE t ALTER v TYPE CIRCLE USING NULL");
+        assertThatThrownBy(this::compare)
+                .hasMessageContainingAll(
+                        "column v of t cannot be compared with the origin's circle", "local-columns.t");
+        unlogged("ALTER TABLE t ALTER id TYPE INTERVAL USING id * interval '1 s'");
+        assertThatThrownBy(this::compare).hasMessageContainingAll("column id of t", "make it interval here");
+    }
+
+    @Test
     void aValueOfARareTypeIsComparedToo() {
         unlogged("ALTER TABLE t ALTER v TYPE OID; UPDATE t SET v = 1 WHERE id = 7");
         Throwable stop = catchThrowable(this::compare);
@@ -157,7 +181,10 @@ class ComparedRowsTest {
                 Json.write(Map.of("url", url.substring("jdbc:".length(), url.indexOf('?')), "user", "postgres")),
                 SourceSpec.Login.class);
         var table = new OriginTables.Table(new Rows(), "public.t", Optional.of("it is in doubt"), need, Halt::stopped);
-        new OriginTables(new OriginTables.Connector(login, name -> name, true, "start over"), List.of(table), places)
+        new OriginTables(
+                        new OriginTables.Connector(login, name -> name, BytesAs.BASE64, "start over"),
+                        List.of(table),
+                        places)
                 .prove(new Stream(), false);
     }
 
