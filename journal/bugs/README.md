@@ -205,3 +205,4 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A stopping node left while transactions still read its shards](stopping-node-left-too-early.md)
 - [Rows from a stopped view overwrote newer ones (H3-1)](stopped-view-overwrote-newer-rows.md)
 - [System tables and changes of users failed at a planned stop](commands-failed-at-a-planned-stop.md)
+- [One statement over long JSONB rows ended a node (R3-1 to R3-3)](decoded-jsonb-fills-the-heap.md)

@@ -26,12 +26,21 @@ public record ArrayValue(List<Object> elements) implements Datum {
         }));
     }
 
-    static ArrayValue read(ByteReader in, Function<ByteReader, Object> element) {
+    static ArrayValue read(ByteReader in) {
+        Function<ByteReader, List<Object>> decoder = bytes -> readElements(bytes, RowCodec::read);
+        return new ArrayValue(Packed.isWorthIt(in) ? new PackedList(new Packed<>(in, decoder)) : decoder.apply(in));
+    }
+
+    static ArrayValue readKey(ByteReader in) {
+        return new ArrayValue(readElements(in, KeyCodec::read));
+    }
+
+    private static List<Object> readElements(ByteReader in, Function<ByteReader, Object> element) {
         var elements = new ArrayList<>();
         while (in.hasRemaining()) {
             elements.add(element.apply(in));
         }
-        return new ArrayValue(elements);
+        return elements;
     }
 
     public int size() {

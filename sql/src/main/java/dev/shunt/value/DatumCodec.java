@@ -16,8 +16,8 @@ public enum DatumCodec {
             in -> new Real(((Double) KeyCodec.read(in)).floatValue())),
     PADDED_TEXT(3, PaddedText::read, PaddedText::read),
     UUID(4, Uuid::read, Uuid::read),
-    JSONB(5, in -> Jsonb.read(in, RowCodec::read), in -> Jsonb.read(in, KeyCodec::read)),
-    ARRAY(6, in -> ArrayValue.read(in, RowCodec::read), in -> ArrayValue.read(in, KeyCodec::read));
+    JSONB(5, Jsonb::read, Jsonb::readKey),
+    ARRAY(6, ArrayValue::read, ArrayValue::readKey);
 
     private static final Map<Integer, DatumCodec> BY_NUMBER =
             Stream.of(values()).collect(Collectors.toMap(DatumCodec::number, codec -> codec));

@@ -6,7 +6,6 @@ import java.util.Map;
 
 /** Puts a {@link Jsonb}'s nodes together from the order of a {@link JsonWalk}, and like it does not recurse. */
 final class JsonBuilder {
-    static final long UNKNOWN_SIZE = Long.MAX_VALUE;
 
     /** Null outside any array or object. */
     private Open open;
@@ -18,7 +17,6 @@ final class JsonBuilder {
         Open outer;
         List<Object> elements;
         Map<String, Object> members;
-        long partsLeft;
     }
 
     boolean isInObject() {
@@ -31,7 +29,6 @@ final class JsonBuilder {
             root = node;
             return;
         }
-        open.partsLeft--;
         if (isInObject()) {
             open.members.put(key, node);
         } else {
@@ -39,10 +36,9 @@ final class JsonBuilder {
         }
     }
 
-    void begin(String key, boolean object, long size) {
+    void begin(String key, boolean object) {
         var inner = new Open();
         inner.outer = open;
-        inner.partsLeft = size;
         if (object) {
             inner.members = Jsonb.newObject();
         } else {
@@ -54,13 +50,6 @@ final class JsonBuilder {
 
     void end() {
         open = open.outer;
-    }
-
-    /** Ends those that have reached their sizes. */
-    void endFull() {
-        while (open != null && open.partsLeft <= 0) {
-            end();
-        }
     }
 
     boolean isDone() {

@@ -83,19 +83,19 @@ public final class JsonText {
         });
     }
 
-    static String format(Object node) {
-        LongNumbers.reserveToPrint(node);
-        return print(node, BigDecimal::toPlainString);
+    static String format(Jsonb json) {
+        LongNumbers.reserveToPrint(json);
+        return print(json, BigDecimal::toPlainString);
     }
 
     /** Without the limit on long numbers, as it gives those an exponent. */
-    static String formatStored(Object node) {
-        return print(node, NumberText::formatStored);
+    static String formatStored(Jsonb json) {
+        return print(json, NumberText::formatStored);
     }
 
-    private static String print(Object root, Function<BigDecimal, String> numbers) {
+    private static String print(Jsonb json, Function<BigDecimal, String> numbers) {
         var out = new StringBuilder();
-        JsonWalk.over(root, new JsonWalk() {
+        json.walk(new JsonWalk() {
             @Override
             public void node(Object node) {
                 switch (node) {
@@ -152,7 +152,7 @@ public final class JsonText {
                 nodes.count();
                 String key = tree.isInObject() ? storable(parser.currentName()) : null;
                 if (token.isStructStart()) {
-                    tree.begin(key, token == JsonToken.START_OBJECT, JsonBuilder.UNKNOWN_SIZE);
+                    tree.begin(key, token == JsonToken.START_OBJECT);
                 } else {
                     tree.add(key, scalar(parser, number));
                 }

@@ -1,6 +1,7 @@
 package dev.shunt.value;
 
 import java.nio.charset.StandardCharsets;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -13,7 +14,7 @@ import java.util.function.Function;
  * A JSONB. A node is null for JSON's null, a {@code String}, a {@code BigDecimal}, a {@code Boolean}, a {@code List} of
  * nodes, or a map from {@link #newObject}. None is changed once it is part of a value.
  */
-public record Jsonb(Object node) implements Datum {
+public final class Jsonb implements Datum {
     // The tags of nodes, in PostgreSQL's order. There, an empty array that is the whole value comes first of all.
     private static final int WHOLE_AND_EMPTY = 2;
     private static final int NULL = 3;
@@ -29,13 +30,42 @@ public record Jsonb(Object node) implements Datum {
                     key -> key.getBytes(StandardCharsets.UTF_8).length)
             .thenComparing(Values::compare);
 
+    /** The root node, or a {@link Packed} one. */
+    private final Object held;
+
+    public Jsonb(Object node) {
+        held = node;
+    }
+
     /** An object without members, which keeps its keys in PostgreSQL's order. */
     public static Map<String, Object> newObject() {
         return new TreeMap<>(SHORTER_FIRST);
     }
 
-    static Jsonb read(ByteReader in, Function<ByteReader, Object> scalar) {
-        return new Jsonb(readNode(in, scalar));
+    static Jsonb read(ByteReader in) {
+        Function<ByteReader, Object> decoder = bytes -> readNode(bytes, RowCodec::read);
+        return new Jsonb(Packed.isWorthIt(in) ? new Packed<>(in, decoder) : decoder.apply(in));
+    }
+
+    static Jsonb readKey(ByteReader in) {
+        return new Jsonb(readNode(in, KeyCodec::read));
+    }
+
+    public Object node() {
+        return held instanceof Packed<?> packed ? packed.unpacked() : held;
+    }
+
+    /** Unpacks nothing, so the visitor may be given an empty array or object for each real one. */
+    void walk(JsonWalk visitor) {
+        if (held instanceof Packed<?> packed) {
+            walkStored(new ByteReader(packed.bytes()), RowCodec::read, visitor);
+        } else {
+            JsonWalk.over(held, visitor);
+        }
+    }
+
+    long heapBytes() {
+        return held instanceof Packed<?> packed ? packed.bytes().length : LongValues.heapBytes(held);
     }
 
     @Override
@@ -50,11 +80,16 @@ public record Jsonb(Object node) implements Datum {
 
     @Override
     public void write(ByteWriter out) {
-        writeNode(out, node, RowCodec::write);
+        if (held instanceof Packed<?> packed) {
+            out.writeBytes(packed.bytes());
+        } else {
+            writeNode(out, held, RowCodec::write);
+        }
     }
 
     @Override
     public void writeKey(ByteWriter out) {
+        Object node = node();
         if (List.of().equals(node)) {
             out.writeByte(WHOLE_AND_EMPTY);
         } else {
@@ -64,7 +99,7 @@ public record Jsonb(Object node) implements Datum {
 
     @Override
     public String toString() {
-        return JsonText.format(node);
+        return JsonText.format(this);
     }
 
     /** Lists and maps would compare themselves by recursion. */
@@ -81,7 +116,7 @@ public record Jsonb(Object node) implements Datum {
     /** The keys and scalars in order, with a tag for the start of each array and object, and one for its end. */
     private List<Object> flattened() {
         var parts = new ArrayList<>();
-        JsonWalk.over(node, new JsonWalk() {
+        walk(new JsonWalk() {
             @Override
             public void node(Object part) {
                 parts.add(part instanceof List ? (Object) ARRAY : part instanceof Map ? (Object) OBJECT : part);
@@ -131,16 +166,61 @@ public record Jsonb(Object node) implements Datum {
 
     private static Object readNode(ByteReader in, Function<ByteReader, Object> scalar) {
         var tree = new JsonBuilder();
-        do {
-            String key = tree.isInObject() ? (String) scalar.apply(in) : null;
-            int tag = in.readByte();
-            if (tag == ARRAY || tag == OBJECT) {
-                tree.begin(key, tag == OBJECT, (Long) scalar.apply(in));
-            } else {
-                tree.add(key, tag == NULL ? null : tag == WHOLE_AND_EMPTY ? List.of() : scalar.apply(in));
+        walkStored(in, scalar, new JsonWalk() {
+            private String nextKey;
+
+            @Override
+            public void node(Object node) {
+                if (node instanceof List || node instanceof Map) {
+                    tree.begin(nextKey, node instanceof Map);
+                } else {
+                    tree.add(nextKey, node);
+                }
             }
-            tree.endFull();
-        } while (!tree.isDone());
+
+            @Override
+            public void part(String key, boolean first) {
+                nextKey = key;
+            }
+
+            @Override
+            public void end(Object container) {
+                tree.end();
+            }
+        });
         return tree.root();
+    }
+
+    private static void walkStored(ByteReader in, Function<ByteReader, Object> scalar, JsonWalk visitor) {
+        final class Open {
+            final Object container;
+            long partsLeft;
+
+            Open(Object container, long parts) {
+                this.container = container;
+                partsLeft = parts;
+            }
+        }
+
+        var open = new ArrayDeque<Open>();
+        while (true) {
+            int tag = in.readByte();
+            boolean first = tag == ARRAY || tag == OBJECT || tag == WHOLE_AND_EMPTY;
+            if (first) {
+                open.push(new Open(
+                        tag == OBJECT ? Map.of() : List.of(), tag == WHOLE_AND_EMPTY ? 0 : (Long) scalar.apply(in)));
+                visitor.node(open.peek().container);
+            } else {
+                visitor.node(tag == NULL ? null : scalar.apply(in));
+            }
+            for (; !open.isEmpty() && open.peek().partsLeft <= 0; first = false) {
+                visitor.end(open.pop().container);
+            }
+            if (open.isEmpty()) {
+                return;
+            }
+            open.peek().partsLeft--;
+            visitor.part(open.peek().container instanceof Map ? (String) scalar.apply(in) : null, first);
+        }
     }
 }

@@ -32,7 +32,7 @@ public final class LongNumbers {
             return array.elements().stream().mapToLong(LongNumbers::digitsIn).sum();
         }
         long[] sum = {0};
-        JsonWalk.over(value instanceof Jsonb json ? json.node() : value, node -> {
+        (value instanceof Jsonb json ? json : new Jsonb(value)).walk(node -> {
             int digits = node instanceof BigDecimal number ? Math.max(number.precision(), number.scale()) : 0;
             sum[0] += digits > ORDINARY_DIGITS ? digits : 0;
         });

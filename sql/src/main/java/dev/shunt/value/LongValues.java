@@ -42,8 +42,9 @@ public final class LongValues {
         return switch (value) {
             case null -> 0;
             case PaddedText text -> heapBytes(text.padded());
+            case ArrayValue(PackedList elements) -> elements.bytes().length;
             case ArrayValue array -> heapBytesOfAll(array.elements());
-            case Jsonb json -> heapBytes(json.node());
+            case Jsonb json -> json.heapBytes();
             case List<?> _, Map<?, ?> _ -> heapBytesOfNodes(value);
             default -> OBJECT_BYTES;
         };

@@ -44,7 +44,7 @@ public final class StoredValues {
     public static String format(Object value, Zone zone) {
         return switch (value) {
             case BigDecimal number -> NumberText.formatStored(number);
-            case Jsonb json -> JsonText.formatStored(json.node());
+            case Jsonb json -> JsonText.formatStored(json);
             case ArrayValue array -> ArrayText.format(array, element -> format(element, zone));
             case null, default -> ValueText.format(value, zone);
         };

@@ -28,8 +28,8 @@ public final class Jsons {
     private Jsons() {}
 
     public static String typeOf(Object json) {
-        if (json instanceof Jsonb(Object node)) {
-            return switch (node) {
+        if (json instanceof Jsonb binary) {
+            return switch (binary.node()) {
                 case null -> "null";
                 case Map<?, ?> _ -> "object";
                 case List<?> _ -> "array";
@@ -61,7 +61,7 @@ public final class Jsons {
         if (!type.equals("object")) {
             return null;
         }
-        if (json instanceof Jsonb(Map<?, ?> members)) {
+        if (json instanceof Jsonb binary && binary.node() instanceof Map<?, ?> members) {
             return members.containsKey(step) ? new Jsonb(members.get(step)) : null;
         }
         return JsonText.members((String) json).reversed().stream()
@@ -110,7 +110,7 @@ public final class Jsons {
 
     public static ArrayValue keys(Object json) {
         return ArrayValue.of(
-                require(json, "object") instanceof Jsonb(Map<?, ?> members)
+                require(json, "object") instanceof Jsonb binary && binary.node() instanceof Map<?, ?> members
                         ? members.keySet().stream()
                         : JsonText.members((String) json).stream().map(JsonText.Member::key));
     }
@@ -228,7 +228,8 @@ public final class Jsons {
     }
 
     private static ArrayValue children(Object container) {
-        if (container instanceof Jsonb(Object node)) {
+        if (container instanceof Jsonb binary) {
+            Object node = binary.node();
             return ArrayValue.of((node instanceof Map<?, ?> members ? members.values() : (List<?>) node)
                     .stream().map(Jsonb::new));
         }
