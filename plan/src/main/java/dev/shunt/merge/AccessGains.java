@@ -20,20 +20,10 @@ public record AccessGains(Catalog live, Catalog next) {
     /** Such as "ann gains SELECT on pay, shops." That includes new relations which an earlier grant on their schema covers. */
     public List<String> inWords() {
         var byGrantee = new TreeMap<String, Map<String, Set<Privilege>>>();
-        for (Grant grant : next.grants().byName().values()) {
-            List<String> covered = grant.schemas().isEmpty()
-                    ? grant.relations()
-                    : next.relations().keySet().stream()
-                            .filter(name -> grant.covers(name) && !next.isIndex(name) && !ClockTables.has(name))
-                            .toList();
-            boolean isNew = !live.grants().byName().containsKey(grant.name());
-            Right.in(new Grant(grant.privileges(), covered, List.of(), grant.grantees()))
-                    .filter(right -> (isNew || !live.relations().containsKey(right.target())) && !isLive(right))
-                    .forEach(right -> byGrantee
-                            .computeIfAbsent(right.grantee(), _ -> new TreeMap<>())
-                            .computeIfAbsent(right.target(), _ -> new TreeSet<>())
-                            .add(right.privilege()));
-        }
+        gained().forEach(right -> byGrantee
+                .computeIfAbsent(right.grantee(), _ -> new TreeMap<>())
+                .computeIfAbsent(right.target(), _ -> new TreeSet<>())
+                .add(right.privilege()));
         var sentences = new ArrayList<String>();
         byGrantee.forEach((grantee, byRelation) -> byRelation.keySet().stream()
                 .collect(Collectors.groupingBy(byRelation::get, LinkedHashMap::new, Collectors.joining(", ")))
@@ -45,12 +35,12 @@ public record AccessGains(Catalog live, Catalog next) {
         return sentences;
     }
 
-    /** @throws Refusal if a grant that is not live gives anybody a right */
+    /** @throws Refusal if anybody gains a right, by a grant or by a relation that comes into a granted schema */
     public void requireNoneGivenBack() {
-        List<String> rights = next.grants().byName().values().stream()
-                .filter(grant -> !live.grants().byName().containsKey(grant.name()))
+        Stream<Right> onSchemas = next.grants().byName().values().stream()
                 .flatMap(Right::in)
-                .filter(right -> !isLive(right))
+                .filter(right -> right.isOnSchema() && !isLive(right));
+        List<String> rights = Stream.concat(onSchemas, gained())
                 .map(Right::inWords)
                 .distinct()
                 .toList();
@@ -59,6 +49,19 @@ public record AccessGains(Catalog live, Catalog next) {
                     "This revert would give back rights that were revoked:\n  %s\nNothing was changed. If that is meant, run shunt revert with --restore-grants."
                             .formatted(String.join("\n  ", rights)));
         }
+    }
+
+    private Stream<Right> gained() {
+        return next.grants().byName().values().stream().flatMap(grant -> {
+            List<String> covered = grant.schemas().isEmpty()
+                    ? grant.relations()
+                    : next.relations().keySet().stream()
+                            .filter(name -> grant.covers(name) && !next.isIndex(name) && !ClockTables.has(name))
+                            .toList();
+            boolean isNew = !live.grants().byName().containsKey(grant.name());
+            return Right.in(new Grant(grant.privileges(), covered, List.of(), grant.grantees()))
+                    .filter(right -> (isNew || !live.relations().containsKey(right.target())) && !isLive(right));
+        });
     }
 
     private boolean isLive(Right right) {

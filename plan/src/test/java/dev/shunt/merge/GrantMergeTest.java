@@ -105,6 +105,16 @@ class GrantMergeTest {
     }
 
     @Test
+    void norMayItBringAViewBackIntoAGrantedSchema() {
+        String granted =
+                TABLES + "CREATE VIEW s.pay AS SELECT * FROM t; GRANT SELECT ON ALL TABLES IN SCHEMA s TO ann;";
+        String moved = granted.replace("s.pay", "hr.pay");
+
+        gains(granted, moved).requireNoneGivenBack();
+        assertThatThrownBy(gains(moved, granted)::requireNoneGivenBack).hasMessageContaining("SELECT on s.pay to ann");
+    }
+
+    @Test
     void aRevocationAfterAColleaguesRenameIsNotPassedOver() {
         String base = TABLES + "GRANT SELECT ON t TO staff, contractor;";
         String bobs = base.replace("TABLE t", "TABLE pay /* renamed from t */").replace("ON t", "ON pay");
