@@ -206,3 +206,6 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Rows from a stopped view overwrote newer ones (H3-1)](stopped-view-overwrote-newer-rows.md)
 - [System tables and changes of users failed at a planned stop](commands-failed-at-a-planned-stop.md)
 - [One statement over long JSONB rows ended a node (R3-1 to R3-3)](decoded-jsonb-fills-the-heap.md)
+- [Subscribers of long rows ended a node (R3-4)](subscribers-of-long-rows.md)
+- [Cursors over system tables ended a node (R3-5)](system-rows-fill-the-heap.md)
+- [A revert gave a right back by a schema's grant (R3-6)](revert-into-a-granted-schema.md)

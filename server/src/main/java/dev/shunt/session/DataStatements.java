@@ -177,6 +177,7 @@ final class DataStatements {
 
     private Result.Rows read(Prepared statement, Arguments arguments, QueryStart start) {
         Snapshot snapshot = readable(transaction.snapshotForQuery(), statement, arguments);
+        Snapshot read = snapshot;
         boolean kept = false;
         try {
             Execution execution = statement.bind(snapshot.catalog(), settings, access, arguments);
@@ -184,17 +185,17 @@ final class DataStatements {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
             Snapshot tables = admit(namesIn(query.rows()), snapshot);
-            Snapshot read = statement.systemQuery().isPresent()
+            read = statement.systemQuery().isPresent()
                     ? new SystemSnapshot(
                             tables, database, database.database(), access.viewerOf(snapshot.catalog()), session, runner)
                     : tables;
-            RowCursor rows = transaction.keepOpen(start.apply(query.rows(), execution.parameters(), read), snapshot);
+            RowCursor rows = transaction.keepOpen(start.apply(query.rows(), execution.parameters(), read), read);
             kept = true;
             return new Result.Rows(
                     query.fields(), access.guard(rows, query, snapshot.catalog()), count -> "SELECT " + count);
         } finally {
             if (!kept) {
-                snapshot.close();
+                read.close();
             }
         }
     }

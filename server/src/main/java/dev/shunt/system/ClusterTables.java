@@ -29,8 +29,8 @@ record ClusterTables(
     /** Those that are {@linkplain #ask asked for} as the user, whose role may not suffice. */
     static final Set<String> FOR_READERS_OF_ALL = Set.of("shunt.nodes", "shunt.migrations", "shunt.changes");
 
-    List<Object[]> rowsOf(String table) {
-        Stream<Object[]> rows = switch (table) {
+    Stream<Object[]> rowsOf(String table) {
+        return switch (table) {
             case "shunt.relations" -> listing.relations(viewer);
             case "shunt.indexes" -> listing.indexes();
             case "shunt.columns" -> listing.columns();
@@ -75,7 +75,6 @@ record ClusterTables(
                                         change.reason())));
             default -> throw new IllegalArgumentException("Nothing fills " + table);
         };
-        return rows.toList();
     }
 
     /** Takes Java's values, and gives SQL's. */

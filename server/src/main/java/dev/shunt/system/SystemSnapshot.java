@@ -14,7 +14,9 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.Cursors;
+import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.value.RowCursor;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -30,6 +32,7 @@ public final class SystemSnapshot implements Snapshot {
     private final Catalog catalog;
     private final ClusterTables facts;
     private final Map<String, List<Object[]>> known = new HashMap<>();
+    private long keptBytes;
 
     /** {@code database} checks the user's role. What {@code unguarded} answers is shown only as far as the viewer may see it. */
     public SystemSnapshot(
@@ -96,19 +99,33 @@ public final class SystemSnapshot implements Snapshot {
 
     @Override
     public void close() {
+        known.clear();
+        MemoryAllowance.OF_PROCESS.giveBack(keptBytes);
+        keptBytes = 0;
         data.close();
     }
 
     private List<Object[]> rowsOf(String name) {
         if (!known.containsKey(name)) {
-            known.put(name, SystemCatalog.definitionOf(name).map(this::run).orElseGet(() -> facts.rowsOf(name)));
+            known.put(name, SystemCatalog.definitionOf(name).map(this::run).orElseGet(() -> keep(facts.rowsOf(name))));
         }
         return known.get(name);
     }
 
     private List<Object[]> run(Relation query) {
         try (RowCursor rows = runner.run(query, List.of(), this)) {
-            return Stream.generate(rows::next).takeWhile(Objects::nonNull).toList();
+            return keep(Stream.generate(rows::next).takeWhile(Objects::nonNull));
         }
+    }
+
+    private List<Object[]> keep(Stream<Object[]> rows) {
+        var kept = new ArrayList<Object[]>();
+        rows.forEachOrdered(row -> {
+            long bytes = MemoryAllowance.sizeOf(row);
+            MemoryAllowance.OF_PROCESS.take(bytes, "the rows of system tables");
+            keptBytes += bytes;
+            kept.add(row);
+        });
+        return kept;
     }
 }

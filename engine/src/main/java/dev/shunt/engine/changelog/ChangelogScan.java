@@ -8,6 +8,7 @@ import dev.shunt.operator.output.OutputOperator;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Supervision;
 import dev.shunt.work.WorkContext;
@@ -25,6 +26,10 @@ public final class ChangelogScan implements RowCursor {
     private final Deque<Pass> passes = new ArrayDeque<>();
     private final long shard;
     private final WorkContext work;
+
+    /** The last row, which waits in a merge beside one of each other shard. */
+    private final WorkContext.Reservation ofRow;
+
     private WorkContext ofPass;
     private Pass pass;
     private BatchCursor batches = BatchCursor.NONE;
@@ -35,6 +40,7 @@ public final class ChangelogScan implements RowCursor {
     public ChangelogScan(ShardChangelog log, ShardId shard, Optional<ChangePosition> first, WorkContext work) {
         this.shard = shard.number();
         this.work = work;
+        ofRow = work.newReservation();
         ofPass = work.child("a changelog", Long.MAX_VALUE);
         first.ifPresentOrElse(
                 from -> addChanges(log, from),
@@ -79,7 +85,9 @@ public final class ChangelogScan implements RowCursor {
             }
         }
         Supervision.nextRow();
-        return rowAt(place++);
+        Object[] row = rowAt(place++);
+        ofRow.resize(LongValues.bytesIn(row));
+        return row;
     }
 
     private Object[] rowAt(int index) {

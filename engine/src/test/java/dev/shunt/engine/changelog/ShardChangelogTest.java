@@ -11,16 +11,19 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.operator.output.OutputOperator;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.memory.MemoryState;
+import dev.shunt.topology.ShardId;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 
 class ShardChangelogTest {
@@ -84,11 +87,32 @@ class ShardChangelogTest {
         assertThat(oldestAfterAStamp(1, today, Optional.of(8_600_001L))).isGreaterThan(start);
     }
 
+    @Test
+    void aScanCountsTheLongRowThatItHasGiven() {
+        oldestAfterAStamp(1, 0, Optional.of(0L));
+        change(Vectors.of(new Object[] {"x".repeat(1 << 20)}, 1));
+        oldestAfterAStamp(1, 0, Optional.of(1L));
+        var lent = new AtomicLong();
+
+        try (var scan = new ChangelogScan(
+                new ShardChangelog(state, output),
+                new ShardId(0),
+                Optional.empty(),
+                WorkContext.ofQuery(lent::addAndGet))) {
+            assertThat(scan.next()).isNotNull();
+            assertThat(lent).hasValueGreaterThan(1_000_000);
+        }
+        assertThat(lent).hasValue(0);
+    }
+
     private void change() {
+        change(new Vector.Longs(LongForm.INTEGER, new long[] {7}, null));
+    }
+
+    private void change(Vector value) {
         var operator = new OutputOperator(output);
         BatchShape shape = OutputOperator.shapeOf(1);
-        var row = new WeightedBatch(
-                new Vector[] {new Vector.Longs(LongForm.INTEGER, new long[] {7}, null)}, new long[] {1}, 1);
+        var row = new WeightedBatch(new Vector[] {value}, new long[] {1}, 1);
         Run run = Run.onHeap(shape, List.of(row), WorkContext.ofQuery(_ -> {}));
         state.put(
                 Space.of(output.id()),
