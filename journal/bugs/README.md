@@ -28,7 +28,9 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 | K26 | [Tried, and undone](heavy-write-holds-up-all-views.md): a limit on a whole transaction made a real node's lag worse |
 | K37, A1 | Tried: 128 simulated stops redid no row, so there is no cause and no test |
 | K29, K35 | Not reached, and no test |
-| K12, K27, K32, K33, K38 to K41, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K41, K46 and K47 show only a part. Fixes of K38 and K40 wait on the branch `wip/resume` |
+| K12, K32, K33, K38 to K41, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K41, K46 and K47 show only a part. Fixes of K38 and K40 wait on the branch `wip/resume` |
+| K27 | [Fixed for a widened column of PostgreSQL](tables-wait-for-a-second-copy.md). After DDL we see no fix that keeps transactions whole. Kafka was not reached |
+| S3-7 | [A needless stop under Group Replication](needless-stops-of-debezium-sources.md). Thought over, with no fix written |
 | O2-8, P2-5 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, and a small node refuses some long statements that it ran before |
 | T1 to T12, and the six older probes that cannot run | Not reached. Nor has the promise check been taught the new kinds of request |
 
@@ -128,6 +130,10 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Declarations from before the history could still vanish (G1 to G4)](declarations-without-an-author.md)
 - [Errors told a user of relations that it may not see (K53)](errors-named-hidden-relations.md)
 - [Failed output went unnoticed, and some errors lacked their format (U9, U10)](output-that-was-not-written.md)
+- [Filling a source's column ignored its origin's speed and its share (K47)](fill-ignored-its-origin-and-its-share.md)
+- [A failover of MySQL that lost a commit left a table wrong (S3-5)](mysql-failover-lost-commits.md)
+- [A sink went on over a topic that had lost its last records (S3-6)](sink-topic-lost-its-end.md)
+- [A shifted UUID, and needless stops of Debezium's sources (S3-1 to S3-4)](needless-stops-of-debezium-sources.md)
 - [I10: a source that was declared again went on over another source's rows](source-goes-on-over-anothers-rows.md)
 - [I11: a column that was only held had live changes rejected](held-column-rejects-live-changes.md)
 - [I12: after a topic had got more partitions, a new column was filled with old values](fill-after-added-partitions.md)

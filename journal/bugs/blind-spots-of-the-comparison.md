@@ -30,7 +30,7 @@ A round now has two passes, each with a place: through the origin's rows, and th
 
 We tried to accept `name`, and found that Debezium's log records have another value for it than its snapshot. It is refused. A key of `ENUM('a', 'A')`, which was a lead, passes.
 
-**Tests.** `DebeziumTypesIT` sends 74 pairs of types through real connectors, from a snapshot and from the log, and changes each behind their backs. `ComparedRowsTest`'s `aValueOfARareTypeIsComparedToo`, `aTypeThatCannotBeComparedIsRefused` and `andStillFindsARowThatTheOriginLacks`.
+**Tests.** `DebeziumTypesIT` sends 77 pairs of types through real connectors, from a snapshot and from the log, and changes each behind their backs. `ComparedRowsTest`'s `aValueOfARareTypeIsComparedToo`, `aTypeThatCannotBeComparedIsRefused` and `andStillFindsARowThatTheOriginLacks`.
 `DebeziumOrderIT` had rested on the blind spot: its origin had only `POINT`s. That origin now takes each made-up change, so its copies are compared too.
 S2-1's case in `DebeziumCatalogIT` is now `aColumnOfARareTypeSettlesADoubtAsAnyOther`, and expects the stop to name the changed column.
 

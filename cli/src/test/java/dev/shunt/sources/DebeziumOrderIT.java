@@ -714,6 +714,23 @@ class DebeziumOrderIT {
     }
 
     @Test
+    void aServerThatLacksATransactionWhichHasLandedStopsTheSource() throws Exception {
+        String gtid = "3e11fa47-71ca-11e1-9e33-c80aa9429562:7";
+        useMySql();
+        followAfterASnapshot();
+        send("b", 0, 2, """
+                {"op":"c","after":{"id":2,"v":"x"},"source":{"pos":1},"transaction":{"id":"%s","data_collection_order":1}}""".formatted(gtid));
+        boundary("END", gtid, "b", 1);
+        awaitRows("a 1 old", "b 1 old", "b 2 x");
+
+        // A failover ends the run too.
+        rig.declare(Map.of());
+        follow("a", "b");
+
+        rig.await("source", State.STOPPED, "as after a failover that lost commits");
+    }
+
+    @Test
     void mysqlsDdlStopsTheSourceBeforeLaterChangesIfItMayHaveChangedRows() throws Exception {
 
         useMySql();

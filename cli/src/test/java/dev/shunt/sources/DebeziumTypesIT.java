@@ -3,6 +3,7 @@ package dev.shunt.sources;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
 import java.io.IOException;
@@ -130,18 +131,37 @@ class DebeziumTypesIT {
 
     @Test
     void oneThatCannotBeIsRefusedBeforeItIsApplied() throws IOException {
-        Path edited = rig.cluster.graph(graph);
-        Files.writeString(edited.resolve("shunt.toml"), """
+        assertThat(applyWithShapes(graph, connect.addressOf("postgres"), ""))
+                .contains("column shape of shapes cannot be compared", "local-columns.shapes");
+    }
+
+    @Test
+    void soIsAFirstColumnThatNeedsAnotherSettingOfTheConnector() throws IOException {
+        String precise = Files.writeString(
+                        folder.resolve("precise.json"),
+                        Json.write(KafkaConnect.settings("postgres", postgres, KafkaConnect.FAITHFUL)))
+                .toString();
+        var _ = applyWithShapes(graph, precise, "'shape'");
+        rig.await("shapes", State.STREAMING, "");
+
+        assertThat(applyWithShapes(graph.replace("shape TEXT", "shape TEXT, area NUMERIC"), precise, "'shape'"))
+                .contains("set decimal.handling.mode=string");
+        assertThat(rig.status("shapes").state()).isEqualTo(State.STREAMING);
+    }
+
+    /** Gives its errors. */
+    private static String applyWithShapes(String sql, String connector, String localColumns) throws IOException {
+        Path edited = rig.cluster.graph(sql);
+        Files.writeString(
+                edited.resolve("shunt.toml"), """
                 [sources.shapes]
                 tables = { shapes = "postgres.public.shapes" }
+                local-columns.shapes = [%s]
                 kafka = { brokers = "%s", format = "debezium", connector = "%s", origin = { url = "%s", user = "postgres" } }
-                """.formatted(
-                        broker.address(), connect.addressOf("postgres"), postgres.url()));
-
-        LocalCluster.Result plan = rig.cluster.shunt("plan", edited.toString(), "--overwrite");
-
-        assertThat(plan.out() + plan.err())
-                .contains("column shape of shapes cannot be compared", "local-columns.shapes");
+                """.formatted(localColumns, broker.address(), connector, postgres.url()));
+        return rig.cluster
+                .shunt("apply", edited.toString(), "--overwrite", "--yes")
+                .err();
     }
 
     /** Gives their definitions here. */

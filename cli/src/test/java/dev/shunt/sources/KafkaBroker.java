@@ -83,6 +83,13 @@ public final class KafkaBroker implements AutoCloseable {
         start();
     }
 
+    /** As a leader would whose disk lacks the first partition. */
+    void restartWithoutRecordsOf(String topic) throws IOException {
+        stop();
+        Files.move(folder.resolve("data", topic + "-0"), folder.resolve(topic + "-lost"));
+        start();
+    }
+
     void stop() {
         process.destroy();
         process.onExit().join();

@@ -9,7 +9,9 @@ import dev.shunt.admin.SourceSpec.Format;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.estimate.OriginSpeed;
 import dev.shunt.session.FakeDatabase;
+import dev.shunt.sources.kafka.TopicSample;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
@@ -115,6 +117,24 @@ class KafkaSourceIT {
         } finally {
             sources.stop();
         }
+    }
+
+    @Test
+    void aFillIsEstimatedByTheTopicsRecordsAndNotByItsRows() throws Exception {
+        broker.createTopic("sampled", 2);
+        for (int n = 0; n < 20; n++) {
+            send("sampled", "1", "{\"id\": 1, \"n\": %d}".formatted(n));
+        }
+
+        OriginSpeed speed = TopicSample.of(
+                SourceRig.topic(broker, "sampled", Format.JSON, Optional.empty())
+                        .kafka()
+                        .orElseThrow(),
+                "source",
+                "sampled");
+
+        assertThat(speed.records()).hasValue(20);
+        assertThat(speed.secondsPerRecord()).isPositive();
     }
 
     @Test

@@ -29,6 +29,8 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A sink writes only a topic that is its own, and keeps that equal to its view or stops. */
 class SinkTopicIT {
@@ -84,6 +86,22 @@ class SinkTopicIT {
 
         await("latter", State.STREAMING, "");
         awaitTopic("former", rows(1, 4));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aTopicThatHasLostItsLastRecordsGetsThemAgain(boolean whileTheSinkRuns) throws Exception {
+        String name = "lost_" + whileTheSinkRuns;
+        fill(name, 3);
+        if (!whileTheSinkRuns) {
+            SINKS.clear();
+            apply();
+        }
+
+        broker.restartWithoutRecordsOf(name);
+
+        declare(name, name, "id");
+        awaitTopic(name, rows(1, 3));
     }
 
     @Test

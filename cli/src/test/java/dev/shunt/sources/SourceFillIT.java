@@ -19,6 +19,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -94,6 +96,37 @@ class SourceFillIT {
             }
         }
         rig.awaitSame(origin, CHECKSUM);
+    }
+
+    @Test
+    void aShareSlowsTheFillAndItsEstimate() throws Exception {
+        String wider = GRAPH.formatted(NEW_COLUMNS);
+        follow("orders", "ticks");
+        assertThat(run("apply", wider, "--yes", "--window", "2m", "--cpu-share", "1%")
+                        .err())
+                .contains("the window is");
+
+        var applied = CompletableFuture.supplyAsync(() -> run("apply", wider, "--yes", "--cpu-share", "0.1%"));
+        rig.await("shop", State.STREAMING, "rows of orders filled");
+        origin.execute("INSERT INTO ticks VALUES (1)");
+        rig.awaitRows("TABLE ticks", "1");
+
+        // It may work for 8 ms in this time.
+        assertThatThrownBy(() -> applied.get(8, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
+        assertThat(rig.cluster.shunt("cancel").exit()).isZero();
+        assertThat(applied.get().exit()).isNotZero();
+    }
+
+    @Test
+    void aSlowOriginIsTimedBeforeTheFillIsAdmitted() throws Exception {
+        origin.execute("""
+                DELETE FROM orders WHERE id > 100; DROP PUBLICATION everything;
+                CREATE PUBLICATION everything FOR TABLE orders WHERE (md5(repeat(to_hex(id), 5000000)) <> '')""");
+        follow("orders");
+
+        assertThat(run("apply", GRAPH.formatted(NEW_COLUMNS), "--yes", "--window", "31s")
+                        .err())
+                .contains("the window is 31.0 s");
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.shunt.admin;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.estimate.OriginSpeed;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -35,6 +36,9 @@ public interface SourceHost {
 
     /** The source that could now fill the columns which this definition adds to a live table, if it follows any. Does not block. */
     Optional<String> fillerOf(Catalog.Writable widened);
+
+    /** For such a table. Blocks while it reads a sample. */
+    OriginSpeed timeOrigin(Catalog.Writable widened);
 
     /** For such a table of a running migration. Does not block. */
     ColumnFill fillOf(Catalog.Writable widened);

@@ -1,6 +1,7 @@
 package dev.shunt.ledger;
 
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.change.Budget;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.TableChange;
 import dev.shunt.dataflow.Catalog;
@@ -56,6 +57,17 @@ public final class FilledColumns {
                 .map(TableChange::name)
                 .flatMap(name -> widened(name, live, plan.next().catalog()).stream())
                 .toList();
+    }
+
+    /** The share of its time that a source may spend on filling this table. */
+    public static double shareFor(String table, Journal journal) {
+        return journal.running().stream()
+                .filter(running -> of(running.plan(), journal.live().catalog()).stream()
+                        .anyMatch(filled -> filled.definition().name().equals(table)))
+                .findFirst()
+                .flatMap(running -> running.migration().options().budget())
+                .flatMap(Budget::cpuShare)
+                .orElse(1.0);
     }
 
     /** What {@link Journal#spentSlots} is once this plan has begun. */

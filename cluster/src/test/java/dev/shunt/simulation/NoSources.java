@@ -12,6 +12,7 @@ import dev.shunt.admin.StatusApi;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.estimate.OriginSpeed;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -48,6 +49,11 @@ final class NoSources implements SourceHost {
     @Override
     public Optional<String> fillerOf(Catalog.Writable widened) {
         return Optional.empty();
+    }
+
+    @Override
+    public OriginSpeed timeOrigin(Catalog.Writable widened) {
+        return OriginSpeed.UNKNOWN;
     }
 
     @Override

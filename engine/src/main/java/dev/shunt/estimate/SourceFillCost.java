@@ -15,7 +15,7 @@ public final class SourceFillCost {
     private static final double BYTES_PER_SECOND = 20 << 20;
     /** The source starts again, and waits for its stream. */
     private static final double FIXED_SECONDS = 2;
-    /** Neither the origin's speed nor the new values' size is known here. */
+    /** The new values' size is not known here, and the origin's speed only from a sample. */
     private static final double DOUBT = 4;
 
     private static final double FAILOVER_SECONDS = 20;
@@ -24,11 +24,13 @@ public final class SourceFillCost {
     private SourceFillCost() {}
 
     /** The forecast of the rest of the migration, with this table's fill. Nothing is learnt from such a one. */
-    public static Forecast addedTo(Forecast rest, Catalog.Writable table, Observations observed) {
+    public static Forecast addedTo(
+            Forecast rest, Catalog.Writable table, Observations observed, OriginSpeed origin, double cpuShare) {
         List<SampledRows> samples = observed.samples().get(table.store().id());
         long rows = Math.round(samples.stream().mapToDouble(SampledRows::rows).sum());
         double bytes = samples.stream().mapToDouble(SampledRows::bytes).sum();
-        double seconds = FIXED_SECONDS + rows / ROWS_PER_SECOND + bytes / BYTES_PER_SECOND;
+        double reading = origin.records().orElse(rows) * origin.secondsPerRecord();
+        double seconds = FIXED_SECONDS + (reading + rows / ROWS_PER_SECOND + bytes / BYTES_PER_SECOND) / cpuShare;
         ClusterShape shape = observed.shape();
         long disk = (long) (bytes * shape.replicaCount() / shape.nodes().size());
         var own = new Estimate.Table(

@@ -32,6 +32,7 @@ import dev.shunt.security.UserSource;
 import dev.shunt.security.Users;
 import dev.shunt.security.tls.Credentials;
 import dev.shunt.sinks.SinkRunners;
+import dev.shunt.sources.RunningChanges;
 import dev.shunt.sources.Sources;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
@@ -169,8 +170,7 @@ public final class Node {
                 gateway,
                 coordinator.ledger()::sourceOffsets,
                 () -> coordinator.ledger().state().catalogOfTheClock(),
-                () -> coordinator.ledger().state().journal().widenedTables(),
-                () -> coordinator.ledger().state().journal().swapping().isPresent());
+                RunningChanges.in(() -> coordinator.ledger().state().journal()));
         var _ = sources.standBy();
         coordinator.readThrough(gateway::snapshotOf);
         coordinator.attach(

@@ -46,6 +46,7 @@ final class SinkRun {
     private static final byte[] SETTLED = {};
 
     private static final byte[] RETRACTED = {1};
+    private static final String LOST_RECORDS = "its topic has lost records";
 
     private final Database database;
     private final Feeds feeds;
@@ -108,6 +109,11 @@ final class SinkRun {
 
     void run() {
         Optional<Note> note = takeOver();
+        if (note.filter(topic::lacksRecordsOf).isPresent()) {
+            // The records of a copy that fails could hide the loss, so the mark goes first.
+            commit();
+            throw Halt.restarting(LOST_RECORDS);
+        }
         note.filter(last -> last.form().equals(form)).ifPresent(last -> {
             mark = last.mark().map(Bookmark::parse);
             recordsToSkip = mark.isPresent() ? last.records() : 0;
@@ -297,11 +303,20 @@ final class SinkRun {
 
     private void commit() {
         long records = topic.uncommitted();
+        boolean hasLostRecords = topic.hasLostRecords(claim);
+        // Without a mark, the next run compares the topic with the view.
         topic.commit(new Note(
-                form, mark.map(Bookmark::toString), Math.max(recordsAfterMark, recordsToSkip), Optional.of(claim)));
+                form,
+                mark.filter(_ -> !hasLostRecords).map(Bookmark::toString),
+                Math.max(recordsAfterMark, recordsToSkip),
+                Optional.of(claim),
+                Optional.of(topic.ends())));
         ownership.claimed();
         runner.count(records);
         committedAtNanos = System.nanoTime();
+        if (hasLostRecords) {
+            throw Halt.restarting(LOST_RECORDS);
+        }
     }
 
     /** Comes before the first change after a mark. Only the live version's dataflow is known, so only that can prove anything. */

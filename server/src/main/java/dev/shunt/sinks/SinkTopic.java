@@ -13,9 +13,12 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
+import java.util.stream.Collectors;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.DescribeTopicsOptions;
 import org.apache.kafka.clients.admin.ListConsumerGroupOffsetsOptions;
+import org.apache.kafka.clients.admin.ListOffsetsOptions;
+import org.apache.kafka.clients.admin.OffsetSpec;
 import org.apache.kafka.clients.admin.TopicDescription;
 import org.apache.kafka.clients.consumer.CloseOptions;
 import org.apache.kafka.clients.consumer.Consumer;
@@ -41,13 +44,20 @@ import org.apache.kafka.common.utils.Utils;
 final class SinkTopic implements AutoCloseable {
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
+    /** A commit returns before its markers are written. One that takes longer costs a needless copy. */
+    private static final Duration TIME_FOR_MARKERS = Duration.ofSeconds(4);
+
     private final String topic;
     private final String group;
     private final Admin admin;
     private final Consumer<byte[], byte[]> consumer;
     private final Producer<byte[], byte[]> producer;
+    /** Set by {@link #takeOver}. */
+    private PartitionEnds ends;
+
     private boolean inTransaction;
     private long uncommitted;
+    private long markersDueAt = System.nanoTime();
 
     SinkTopic(SinkSpec.Topic spec, SinkBuffers buffers) {
         topic = spec.topic();
@@ -100,7 +110,38 @@ final class SinkTopic implements AutoCloseable {
     /** Fences every earlier writer, and gives the last note that one of them committed. */
     Optional<Note> takeOver(TopicDescription described) {
         producer.initTransactions();
-        return noteIn(consumer.committed(Set.of(notePlace())), described);
+        Optional<Note> note = noteIn(consumer.committed(Set.of(notePlace())), described);
+        ends = new PartitionEnds(endsOf(described));
+        return note;
+    }
+
+    /** For the note that {@link #takeOver} gave. */
+    boolean lacksRecordsOf(Note note) {
+        return note.ends().filter(ends::areShortOf).isPresent();
+    }
+
+    /** Waits for all that has been sent. It ends the run if the topic has been created again. */
+    boolean hasLostRecords(Note.Claim claim) {
+        producer.flush();
+        TopicDescription described = describe();
+        if (!isOf(described, claim)) {
+            throw Halt.restarting("its topic was deleted and created again");
+        }
+        return ends.areBeyond(endsOf(described), inTransaction || System.nanoTime() - markersDueAt < 0);
+    }
+
+    List<Long> ends() {
+        return ends.forANote();
+    }
+
+    private Map<Integer, Long> endsOf(TopicDescription described) {
+        Map<TopicPartition, OffsetSpec> wanted = described.partitions().stream()
+                .collect(Collectors.toMap(
+                        each -> new TopicPartition(topic, each.partition()), _ -> OffsetSpec.latest()));
+        var options = new ListOffsetsOptions().timeoutMs((int) PATIENCE.toMillis());
+        return await(admin.listOffsets(wanted, options).all()).entrySet().stream()
+                .collect(Collectors.toMap(
+                        end -> end.getKey().partition(), end -> end.getValue().offset()));
     }
 
     private Optional<Note> noteIn(Map<TopicPartition, OffsetAndMetadata> offsets, TopicDescription described) {
@@ -108,12 +149,11 @@ final class SinkTopic implements AutoCloseable {
                 .map(OffsetAndMetadata::metadata)
                 .filter(text -> !text.isEmpty())
                 .map(text -> Json.read(text, Note.class))
-                .filter(note -> isOf(described, note));
+                .filter(note -> note.claim().stream().allMatch(claim -> isOf(described, claim)));
     }
 
-    private static boolean isOf(TopicDescription described, Note note) {
-        return note.claim().stream()
-                .allMatch(claim -> claim.topicId().equals(described.topicId().toString()));
+    private static boolean isOf(TopicDescription described, Note.Claim claim) {
+        return claim.topicId().equals(described.topicId().toString());
     }
 
     /** Where Kafka's producers put a key by default, in a topic of so many partitions. */
@@ -133,15 +173,15 @@ final class SinkTopic implements AutoCloseable {
                 .toList();
         consumer.assign(partitions);
         consumer.seekToBeginning(partitions);
-        var ends = new HashMap<>(consumer.endOffsets(partitions));
-        while (!ends.isEmpty()) {
+        var unread = new HashMap<>(consumer.endOffsets(partitions));
+        while (!unread.isEmpty()) {
             ConsumerRecords<byte[], byte[]> records = Polls.takeFew(consumer, Duration.ofMillis(200));
             records.forEach(each -> reader.accept(each.partition(), each.key(), each.value()));
             if (records.isEmpty()) {
                 // A poll does not say that the brokers are away, and this does.
                 consumer.endOffsets(partitions);
             }
-            ends.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
+            unread.entrySet().removeIf(end -> consumer.position(end.getKey()) >= end.getValue());
         }
         consumer.assign(List.of());
     }
@@ -150,7 +190,11 @@ final class SinkTopic implements AutoCloseable {
     void send(int partition, byte[] key, byte[] value) {
         begin();
         // If it fails, so does the commit.
-        var _ = producer.send(new ProducerRecord<>(topic, partition, key, value));
+        var _ = producer.send(new ProducerRecord<>(topic, partition, key, value), (sent, failure) -> {
+            if (failure == null) {
+                ends.written(partition, sent.offset());
+            }
+        });
         uncommitted++;
     }
 
@@ -158,16 +202,13 @@ final class SinkTopic implements AutoCloseable {
         return uncommitted;
     }
 
-    /** Commits nothing to a topic that has been created again, as that lacks the earlier records. */
     void commit(Note note) {
-        if (!isOf(describe(), note)) {
-            throw Halt.restarting("its topic was deleted and created again");
-        }
         begin();
         producer.sendOffsetsToTransaction(
                 Map.of(notePlace(), new OffsetAndMetadata(0, Json.write(note))), consumer.groupMetadata());
         producer.commitTransaction();
         inTransaction = false;
+        markersDueAt = System.nanoTime() + TIME_FOR_MARKERS.toNanos();
         uncommitted = 0;
     }
 

@@ -46,7 +46,7 @@ final class OriginChecks {
             if (isChanged && spec.kafka().isPresent()) {
                 return refusalOfConnector(spec, tables).or(() -> refusalOfTypes(spec, tables));
             } else if (spec.kafka().isPresent()) {
-                return refusalOfTypes(spec, tables);
+                return refusalOfNewDemands(spec, tables).or(() -> refusalOfTypes(spec, tables));
             }
             var matchers = new TreeMap<String, ColumnMatcher>();
             tables.forEach(table -> matchers.put(spec.tables().get(table.name()), ColumnMatcher.of(spec, table)));
@@ -68,6 +68,18 @@ final class OriginChecks {
             case ConnectorCheck.Unknown _ -> ConnectorCheck.lackOfLogin(spec, Optional.empty(), featureLevel);
         };
         return refusal.or(() -> spec.kafka().flatMap(SourceSpec.Kafka::origin).flatMap(OriginTables::refusalOf));
+    }
+
+    /** A first column of some type may need a setting that the connector could do without so far. */
+    private Optional<String> refusalOfNewDemands(SourceSpec spec, List<TableDefinition> edited) {
+        List<TableDefinition> before = spec.tables().keySet().stream()
+                .flatMap(name -> live.table(name).stream())
+                .toList();
+        return !edited.isEmpty()
+                        && ConnectorCheck.of(spec, edited, featureLevel) instanceof ConnectorCheck.Failed failed
+                        && ConnectorCheck.of(spec, before, featureLevel) instanceof ConnectorCheck.Passed
+                ? Optional.of(failed.why())
+                : Optional.empty();
     }
 
     private Optional<String> refusalOfTypes(SourceSpec spec, List<TableDefinition> tables) {

@@ -12,6 +12,7 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.sources.connector.ConnectorWatch;
 import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.postgres.PostgresReader;
+import dev.shunt.sources.sink.FillPace;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.ReaderActivity;
 import dev.shunt.sources.sink.Register;
@@ -28,7 +29,6 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,8 +49,7 @@ final class Runner {
     private final String name;
     private final Database database;
     private final Register register;
-    private final Supplier<List<Catalog.Writable>> widenedTables;
-    private final BooleanSupplier isSwapping;
+    private final RunningChanges changes;
     /** Those under which a run has stopped. It goes on without them. */
     private final Map<Catalog.Writable, ColumnFill> givenUp = new ConcurrentHashMap<>();
 
@@ -69,29 +68,19 @@ final class Runner {
     /** Why the last run stopped, if only time has ended the pause after it. */
     private Optional<String> retried = Optional.empty();
 
-    private Runner(
-            String name,
-            Database database,
-            Register register,
-            Supplier<List<Catalog.Writable>> widenedTables,
-            BooleanSupplier isSwapping) {
-        this.isSwapping = isSwapping;
+    private Runner(String name, Database database, Register register, RunningChanges changes) {
+
         this.name = name;
         this.database = database;
         this.register = register;
-        this.widenedTables = widenedTables;
+        this.changes = changes;
         progress = new Progress(
                 register.read(name).record().map(SourceRecord::currentAtMillis).orElse(0L));
         thread = Thread.ofPlatform().name("source-" + name).daemon().unstarted(this::run);
     }
 
-    static Runner start(
-            String name,
-            Database database,
-            Register register,
-            Supplier<List<Catalog.Writable>> widenedTables,
-            BooleanSupplier isSwapping) {
-        var runner = new Runner(name, database, register, widenedTables, isSwapping);
+    static Runner start(String name, Database database, Register register, RunningChanges changes) {
+        var runner = new Runner(name, database, register, changes);
         runner.thread.start();
         return runner;
     }
@@ -115,7 +104,7 @@ final class Runner {
             boolean outdated = record.revision() != revision
                     || !last.tables().stream()
                             .allMatch(table -> catalog.tables().containsValue(table)
-                                    || widenedTables.get().contains(table));
+                                    || changes.widenedTables().get().contains(table));
             ReaderActivity now = record.removed() ? REMOVED : outdated ? STARTING : last;
             boolean isIdle =
                     now == last && connector.filter(ConnectorWatch::isIdle).isPresent();
@@ -157,7 +146,7 @@ final class Runner {
     }
 
     private List<Catalog.Writable> toFill(SourceSpec spec) {
-        List<Catalog.Writable> all = widenedTables.get();
+        List<Catalog.Writable> all = changes.widenedTables().get();
         givenUp.keySet().retainAll(all);
         return all.stream()
                 .filter(table -> spec.tables().containsKey(table.definition().name()) && !givenUp.containsKey(table))
@@ -204,9 +193,9 @@ final class Runner {
                 return;
             } else if (entry.record().get().removed()) {
                 await(RETRY_STOPPED_AFTER, () -> register.version(name) != entry.version());
-            } else if (isSwapping.getAsBoolean()) {
+            } else if (changes.isSwapping().getAsBoolean()) {
                 // Its declaration may have come with tables that cannot be read yet.
-                await(RETRY_AFTER, () -> !isSwapping.getAsBoolean());
+                await(RETRY_AFTER, () -> !changes.isSwapping().getAsBoolean());
             } else {
                 runOnce(entry);
             }
@@ -253,14 +242,15 @@ final class Runner {
         }
     }
 
-    private static void read(SourceRecord record, Sink sink) {
-        record.spec().postgres().ifPresent(server -> PostgresReader.run(server, sink));
-        record.spec().kafka().ifPresent(brokers -> KafkaReader.run(brokers, sink));
+    private void read(SourceRecord record, Sink sink) {
+        var pace = new FillPace(changes.shareByTable());
+        record.spec().postgres().ifPresent(server -> PostgresReader.run(server, sink, pace));
+        record.spec().kafka().ifPresent(brokers -> KafkaReader.run(brokers, sink, pace));
     }
 
     private void pauseAfter(Halt halt, Catalog catalog) {
         show(ReaderActivity.of(halt.state(), halt.getMessage()));
-        List<Catalog.Writable> widened = widenedTables.get();
+        List<Catalog.Writable> widened = changes.widenedTables().get();
         Duration pause = halt.state() == State.STOPPED
                 ? RETRY_STOPPED_AFTER
                 : halt.state() == State.RETRYING ? RETRY_AFTER : POLL;
@@ -268,7 +258,7 @@ final class Runner {
                         .record()
                         .filter(record -> record.revision() == revision)
                         .isEmpty()
-                || !widenedTables.get().equals(widened)
+                || !changes.widenedTables().get().equals(widened)
                 || !database.recentCatalog().tables().equals(catalog.tables());
         await(pause, hasChanged);
         retried = Optional.ofNullable(halt.getMessage())

@@ -19,13 +19,18 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.estimate.OriginSpeed;
 import dev.shunt.sources.connector.ConnectorCheck;
 import dev.shunt.sources.kafka.KafkaReader;
+import dev.shunt.sources.kafka.TopicSample;
 import dev.shunt.sources.postgres.KeptSlots;
 import dev.shunt.sources.postgres.PostgresReader;
+import dev.shunt.sources.postgres.RangeSample;
 import dev.shunt.sources.sink.Register;
+import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceBuffers;
 import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.sources.sink.Target;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -38,7 +43,6 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /** Keeps a {@link Runner} going for each source in the log, and the clock. Changes which sources there are. */
@@ -49,8 +53,7 @@ public final class Sources implements SourceHost {
     private final Map<String, Runner> runners = new ConcurrentHashMap<>();
 
     private final Supplier<Catalog> withClock;
-    private final Supplier<List<Catalog.Writable>> widenedTables;
-    private final BooleanSupplier isSwapping;
+    private final RunningChanges changes;
     private volatile Optional<Ticker> ticker = Optional.empty();
 
     /** For a database whose new versions can be read at once. */
@@ -59,7 +62,7 @@ public final class Sources implements SourceHost {
             Supplier<List<SourceOffset>> sourceOffsets,
             Supplier<Catalog> withClock,
             Supplier<List<Catalog.Writable>> widened) {
-        this(database, sourceOffsets, withClock, widened, () -> false);
+        this(database, sourceOffsets, withClock, new RunningChanges(widened, () -> false, _ -> 1));
     }
 
     /** All but the first are those of this node's ledger. */
@@ -67,10 +70,8 @@ public final class Sources implements SourceHost {
             Database database,
             Supplier<List<SourceOffset>> sourceOffsets,
             Supplier<Catalog> withClock,
-            Supplier<List<Catalog.Writable>> widenedTables,
-            BooleanSupplier isSwapping) {
-        this.isSwapping = isSwapping;
-        this.widenedTables = widenedTables;
+            RunningChanges changes) {
+        this.changes = changes;
         this.withClock = withClock;
         this.database = database;
         register = new Register(database, sourceOffsets);
@@ -92,7 +93,7 @@ public final class Sources implements SourceHost {
         var names = register.names();
         SourceBuffers.OF_PROCESS.divideAmong(names.size());
         for (String name : names) {
-            runners.computeIfAbsent(name, _ -> Runner.start(name, database, register, widenedTables, isSwapping));
+            runners.computeIfAbsent(name, _ -> Runner.start(name, database, register, changes));
         }
     }
 
@@ -149,6 +150,21 @@ public final class Sources implements SourceHost {
                 .filter(name -> Optional.ofNullable(runners.get(name))
                         .filter(runner -> runner.couldFill(widened))
                         .isPresent());
+    }
+
+    @Override
+    public OriginSpeed timeOrigin(Catalog.Writable widened) {
+        return sourceOf(widened)
+                .flatMap(name ->
+                        Optional.ofNullable(register.declared().get(name)).map(spec -> timeOrigin(name, spec, widened)))
+                .orElse(OriginSpeed.UNKNOWN);
+    }
+
+    private OriginSpeed timeOrigin(String name, SourceSpec spec, Catalog.Writable table) {
+        String there = spec.tables().get(table.definition().name());
+        return spec.postgres()
+                .map(server -> RangeSample.of(server, there, new Target(table, spec), Sink.maxRecordBytes(database)))
+                .orElseGet(() -> TopicSample.of(spec.kafka().orElseThrow(), name, there));
     }
 
     @Override

@@ -43,7 +43,11 @@ class OwnershipTest {
     }
 
     private static Optional<Note> claimedBy(String graphId, long atMillis) {
-        return Optional.of(
-                new Note("f", Optional.empty(), 0, Optional.of(new Note.Claim(graphId, "out", "id", 2, atMillis))));
+        return Optional.of(new Note(
+                "f",
+                Optional.empty(),
+                0,
+                Optional.of(new Note.Claim(graphId, "out", "id", 2, atMillis)),
+                Optional.empty()));
     }
 }

@@ -7,7 +7,9 @@ import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.Eventually;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -51,6 +53,22 @@ class SecondCopyTest {
             server.awaitSame("small");
             promised(
                     () -> assertThat(meanwhile).as("its rows after ten seconds").containsExactly("1"));
+        }
+    }
+
+    /** The stream has only the insertion, just as it does in the case above. */
+    @Test
+    void noTransactionThatHasRewrittenTheOneShowsInTheOtherBeforeTheCopy() throws SQLException {
+        try (var server = new FollowedServer(TABLES, TABLES + "CREATE PUBLICATION shunt FOR TABLE small, large")) {
+            server.execute("INSERT INTO large VALUES (1, 1, 'x')");
+            server.follow("small", "large");
+            Set<String> states = ConcurrentHashMap.newKeySet();
+            server.database.beforeCommit(() -> states.add(server.rows("small") + " " + server.rows("large")));
+
+            server.execute("ALTER TABLE large ALTER v TYPE BIGINT USING v + 1; INSERT INTO small VALUES (1)");
+
+            server.awaitSame("large");
+            assertThat(states).contains("[] [1 1 x]").isSubsetOf("[] [1 1 x]", "[1] [1 2 x]");
         }
     }
 }

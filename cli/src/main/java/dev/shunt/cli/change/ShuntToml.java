@@ -74,7 +74,8 @@ record ShuntToml(Budget budget, Optional<Declarations> declarations) {
             client.checkDeclarations(
                     new SourceApi.CheckDeclarations(request.declarationEdits(), definitionsIn(request)));
         } else if (sources().orElse(Map.of()).values().stream()
-                .anyMatch(source -> source.postgres().isPresent())) {
+                .anyMatch(source -> source.postgres().isPresent()
+                        || source.kafka().flatMap(SourceSpec.Kafka::connector).isPresent())) {
             client.checkFollowedTables(definitionsIn(request));
         }
     }

@@ -12,6 +12,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
+import dev.shunt.estimate.OriginSpeed;
 import dev.shunt.estimate.SourceFillCost;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.ledger.FilledColumns;
@@ -26,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 
 /** Makes the {@link FilledColumns} a part of their migration: of its plan and estimate, and of what its swap waits for. */
 final class SourceFills {
@@ -54,23 +56,35 @@ final class SourceFills {
         return CompletableFuture.completedFuture(
                         Depth.onAllShards(SAMPLED_ROWS, term.shape().shardCount()))
                 .thenComposeAsync(depth -> surveyor.survey(stores, depth), term.loop())
-                .thenApply(survey -> {
-                    if (!survey.complete() && !budget.isUnlimited()) {
-                        throw new SqlException(
-                                SqlState.CLUSTER_UNAVAILABLE,
-                                "some shards give no samples, so the budget cannot be judged");
-                    }
-                    Forecast forecast = alone;
-                    for (Catalog.Writable table : tables) {
-                        forecast = SourceFillCost.addedTo(forecast, table, survey.observations());
-                    }
-                    List<Judge.Objection> objections = Judge.objections(
-                            forecast, budget, survey.observations().freeDiskBytes());
-                    return objections.isEmpty()
-                            ? new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), forecast)
-                            : new Admission.Refused(
-                                    new Problem(Problem.Kind.REFUSED, Judge.explain(objections, List.of())));
-                });
+                .thenCombineAsync(
+                        term.inBackground(() -> timeOrigins(tables)),
+                        (survey, origins) -> {
+                            if (!survey.complete() && !budget.isUnlimited()) {
+                                throw new SqlException(
+                                        SqlState.CLUSTER_UNAVAILABLE,
+                                        "some shards give no samples, so the budget cannot be judged");
+                            }
+                            Forecast forecast = alone;
+                            for (Catalog.Writable table : tables) {
+                                forecast = SourceFillCost.addedTo(
+                                        forecast,
+                                        table,
+                                        survey.observations(),
+                                        origins.get(table),
+                                        budget.cpuShare().orElse(1.0));
+                            }
+                            List<Judge.Objection> objections = Judge.objections(
+                                    forecast, budget, survey.observations().freeDiskBytes());
+                            return objections.isEmpty()
+                                    ? new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), forecast)
+                                    : new Admission.Refused(
+                                            new Problem(Problem.Kind.REFUSED, Judge.explain(objections, List.of())));
+                        },
+                        term.loop());
+    }
+
+    private Map<Catalog.Writable, OriginSpeed> timeOrigins(List<Catalog.Writable> tables) {
+        return tables.stream().collect(Collectors.toMap(table -> table, term.sources()::timeOrigin));
     }
 
     Plan withFills(Plan plan, Catalog live) {

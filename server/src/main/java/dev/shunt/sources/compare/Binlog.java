@@ -33,8 +33,12 @@ public final class Binlog implements AutoCloseable {
     }
 
     private LogEnd.InBinlog end() {
+        return endOfLog().binlog().orElseThrow();
+    }
+
+    public LogEnd endOfLog() {
         try {
-            return server.endOfLog().binlog().orElseThrow();
+            return server.endOfLog();
         } catch (SQLException e) {
             throw OriginServer.haltFor(login, e);
         }

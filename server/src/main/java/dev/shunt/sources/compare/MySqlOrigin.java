@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
+import java.util.StringJoiner;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -27,8 +28,6 @@ final class MySqlOrigin extends OriginServer {
     /** Under {@code PARTIAL_JSON} all updates, of any table, are logged as events that Debezium passes over. */
     private static final Map<String, String> NEEDED =
             Map.of("binlog_format", "ROW", "binlog_row_image", "FULL", "binlog_row_value_options", "");
-    /** One server's part of a set of GTIDs, such as {@code 3e11fa47-...:1-5:8-9}. */
-    private static final Pattern GTIDS = Pattern.compile("([\\p{XDigit}-]{36})(?:[:-](\\d+))+");
 
     private static final Pattern PLAIN_LABELS = Pattern.compile("(?:'[^'?\\\\]*+',?)++\\)");
 
@@ -76,12 +75,17 @@ final class MySqlOrigin extends OriginServer {
         Connection connection =
                 new org.mariadb.jdbc.Driver().connect(login.url().replaceFirst("^mysql", "jdbc:mariadb"), properties);
         try (Statement statement = connection.createStatement();
-                ResultSet server = statement.executeQuery("SELECT @@server_id")) {
-            server.next();
-            if (!id.isEmpty() && !id.equals(server.getString(1))) {
+                ResultSet server = statement.executeQuery(
+                        "SHOW GLOBAL VARIABLES WHERE variable_name IN ('server_id', 'server_uuid')")) {
+            // A clone may have the same number. MariaDB has nothing else.
+            var found = new StringJoiner(" ");
+            while (server.next()) {
+                found.add(server.getString(2));
+            }
+            if (!id.isEmpty() && !id.equals(found.toString())) {
                 throw Halt.restarting("another server has taken the address " + login.url());
             }
-            id = server.getString(1);
+            id = found.toString();
         } catch (SQLException | Halt e) {
             connection.close();
             throw e;
@@ -117,7 +121,7 @@ final class MySqlOrigin extends OriginServer {
         // A transaction goes by the place at which it begins, and the next begins just here.
         var places = new ArrayList<>(List.of("file=" + status[0] + ",pos=" + (Long.parseLong(status[1]) - 1)));
         if (status.length > 4) {
-            GTIDS.matcher(status[4]).results().forEach(last -> places.add(last.group(1) + ":" + last.group(2)));
+            places.addAll(lastGtidsIn(status[4]));
         } else {
             Stream.of(query("SELECT @@gtid_binlog_pos").getFirst()[0].split(",", -1))
                     .filter(gtid -> !gtid.isEmpty())
@@ -125,6 +129,23 @@ final class MySqlOrigin extends OriginServer {
         }
         return new LogEnd(
                 places, Optional.of(new LogEnd.InBinlog(id, new BinlogPlace(status[0], Long.parseLong(status[1])))));
+    }
+
+    /** A set is such as {@code 3e11fa47-...:1-5:8-9:tag:1, 4f22...:1}. Each of its ranges gives one, in their order. */
+    private static List<String> lastGtidsIn(String set) {
+        var last = new ArrayList<String>();
+        for (String ofOneServer : set.split(",", -1)) {
+            String[] parts = ofOneServer.strip().split(":", -1);
+            String numbering = parts[0];
+            for (int at = 1; at < parts.length; at++) {
+                if (Character.isDigit(parts[at].charAt(0))) {
+                    last.add(numbering + ":" + parts[at].substring(parts[at].indexOf('-') + 1));
+                } else {
+                    numbering = parts[0] + ":" + parts[at];
+                }
+            }
+        }
+        return last;
     }
 
     private String[] logStatus() throws SQLException {

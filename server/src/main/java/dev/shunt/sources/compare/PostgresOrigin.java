@@ -118,11 +118,11 @@ final class PostgresOrigin extends OriginServer {
             // A UUID has no room there for its dashes.
             case "character(32)" ->
                 Optional.of(here == Kind.UUID ? PRINTED.foundBy("replace(?, '-', '')::bpchar") : PRINTED);
-            case "smallint",
-                    "integer",
-                    "bigint",
-                    "oid",
-                    "text",
+            // Its value here may be printed as 1.00, or as t.
+            case "smallint", "integer", "bigint", "oid" ->
+                Optional.of(PRINTED.foundBy(
+                        here == Kind.BOOLEAN ? "?::boolean::int" : here.number() ? "?::numeric::bigint" : "?"));
+            case "text",
                     "character",
                     "character varying",
                     "json",

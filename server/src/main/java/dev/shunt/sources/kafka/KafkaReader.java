@@ -3,6 +3,7 @@ package dev.shunt.sources.kafka;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.compare.BytesAs;
 import dev.shunt.sources.compare.OriginTables;
+import dev.shunt.sources.sink.FillPace;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
@@ -36,10 +37,10 @@ public final class KafkaReader {
     }
 
     /** Ends only by throwing. */
-    public static void run(SourceSpec.Kafka spec, Sink sink) {
+    public static void run(SourceSpec.Kafka spec, Sink sink, FillPace pace) {
         try {
             Clients.with(spec, sink.name(), clients -> {
-                try (var fills = new TopicFills(spec, sink, clients.admin())) {
+                try (var fills = new TopicFills(spec, sink, clients.admin(), pace)) {
                     if (spec.followsOnlyTopics()) {
                         new TopicReader(spec, clients, sink, fills).follow();
                     } else {

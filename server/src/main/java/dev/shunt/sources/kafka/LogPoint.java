@@ -50,6 +50,11 @@ record LogPoint(String stream, long number) {
                         : source.path("lsn").asLong());
     }
 
+    /** Whether it is a place in one MySQL server's files, and no GTID. */
+    boolean isInAFile() {
+        return !stream.isEmpty() && number >> POSITION_BITS > 0;
+    }
+
     boolean isAfter(LogPoint other) {
         return number > other.number || !stream.equals(other.stream);
     }

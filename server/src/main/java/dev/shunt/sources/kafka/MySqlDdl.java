@@ -37,6 +37,7 @@ final class MySqlDdl {
                     + "|ALTER( COLUMN)? \\S+ (SET|DROP) DEFAULT\\b.*|(ALGORITHM|LOCK|COMMENT|AUTO_INCREMENT|ROW_FORMAT)( =)? \\S+"
                     + "|ENGINE( =)? INNODB|FORCE|(EN|DIS)ABLE KEYS)");
     private static final Pattern ADD = Pattern.compile("ADD" + COLUMN + " (.*)");
+    private static final Pattern ADD_LIST = Pattern.compile("ADD(?: COLUMN)?(?: IF NOT EXISTS)? \\( (.*) \\)");
     private static final Pattern GIVES_VALUES = Pattern.compile(
             "(?<!`)\\b(DEFAULT(?! NULL)|NOT NULL|AS|AUTO_INCREMENT|SERIAL|KEY|TIMESTAMP(?!.* NULL))\\b");
     private static final Pattern DROP_OR_MODIFY = Pattern.compile("(?:DROP|MODIFY)" + COLUMN + ".*");
@@ -217,7 +218,12 @@ final class MySqlDdl {
             }
         }
         clauses.add(String.join(" ", clause));
-        return clauses;
+        return clauses.stream().flatMap(MySqlDdl::onePerColumn).toList();
+    }
+
+    private static Stream<String> onePerColumn(String clause) {
+        Matcher list = ADD_LIST.matcher(clause);
+        return list.matches() ? clausesOf(list.group(1)).stream().map("ADD "::concat) : Stream.of(clause);
     }
 
     /** As far as the names of topics tell. */

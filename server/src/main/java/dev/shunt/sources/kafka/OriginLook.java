@@ -56,7 +56,7 @@ final class OriginLook implements AutoCloseable {
     }
 
     /** Checks the origin's settings and catalog, before anything lands. */
-    void begin(Seen start) {
+    void begin(Seen start, StreamProgress landed) {
         start.compared.ifPresent(comparedUpTo::putAll);
         comparedUpTo.keySet().retainAll(sink.record().spec().tables().values());
         requireLogin();
@@ -67,10 +67,26 @@ final class OriginLook implements AutoCloseable {
                 stamps.orElseThrow().learnFacts();
             } else {
                 boolean isReadAgain = tables.stream().anyMatch(OriginTable::isReadAgain);
-                binlog = Optional.of(new BinlogWatch(
-                        new Binlog(known.login()), connector, tables, start.binlog.filter(_ -> !isReadAgain)));
+                var log = new Binlog(known.login());
+                binlog = Optional.of(new BinlogWatch(log, connector, tables, start.binlog.filter(_ -> !isReadAgain)));
+                requireNoLostCommits(log, start, landed);
             }
         });
+    }
+
+    /** A new primary numbers its commits under another UUID, so no record tells that it lacks some. Another server begins another run. */
+    private static void requireNoLostCommits(Binlog log, Seen start, StreamProgress landed) {
+        if (landed.isBeyond(log.endOfLog())) {
+            String why =
+                    "its origin lacks transactions that have landed here, as after a failover that lost commits; if it is the server"
+                            + " that the connector reads, save the rows that you need, " + OriginTable.TAKE_A_SNAPSHOT;
+            // A server sends a transaction before it counts that as executed.
+            throw start.binlog
+                            .filter(mark -> mark.server().equals(log.server()))
+                            .isPresent()
+                    ? Halt.retrying(why)
+                    : Halt.stopped(why);
+        }
     }
 
     Optional<BinlogWatch> binlog() {

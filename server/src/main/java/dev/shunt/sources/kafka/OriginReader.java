@@ -185,7 +185,7 @@ final class OriginReader {
     /** Ends only by throwing. */
     void follow() {
         try {
-            look.begin(lookStart);
+            look.begin(lookStart, committer.reach());
             intake.beginRound();
             if (lapse().isPresent() || tables.stream().anyMatch(OriginTable::isReadAgain)) {
                 beginCatchingUp();

@@ -2,6 +2,7 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.sources.compare.LogEnd;
 import dev.shunt.sources.compare.StreamProgress;
+import java.util.List;
 import java.util.Optional;
 
 /** How far some whole transactions reach in the origin's log. */
@@ -20,8 +21,11 @@ record Reach(LogPoints commits, Optional<BinlogWatch.Mark> binlog) implements St
         for (String transaction : end.transactions()) {
             logged = logged.upTo(LogPoint.ofCommit(transaction));
         }
-        return !commits.highest().entrySet().stream()
+        List<LogPoint> landed = commits.highest().entrySet().stream()
                 .map(last -> new LogPoint(last.getKey(), last.getValue()))
-                .allMatch(logged::covers);
+                .toList();
+        // Places from before GTIDs were turned on mean nothing after a failover.
+        boolean hasGtids = !landed.stream().allMatch(LogPoint::isInAFile);
+        return !landed.stream().filter(point -> !hasGtids || !point.isInAFile()).allMatch(logged::covers);
     }
 }

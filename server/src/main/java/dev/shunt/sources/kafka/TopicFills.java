@@ -1,6 +1,7 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.sink.FillPace;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import java.util.ArrayDeque;
@@ -16,10 +17,12 @@ final class TopicFills implements AutoCloseable {
     private final SourceSpec.Kafka spec;
     private final Sink sink;
     private final TopicAdmin admin;
+    private final FillPace pace;
     private final Deque<Target> tables = new ArrayDeque<>();
     private Optional<TopicFill> current = Optional.empty();
 
-    TopicFills(SourceSpec.Kafka spec, Sink sink, TopicAdmin admin) {
+    TopicFills(SourceSpec.Kafka spec, Sink sink, TopicAdmin admin, FillPace pace) {
+        this.pace = pace;
         this.spec = spec;
         this.sink = sink;
         this.admin = admin;
@@ -31,7 +34,9 @@ final class TopicFills implements AutoCloseable {
     }
 
     boolean isDue() {
-        return !tables.isEmpty() && System.currentTimeMillis() - sink.currentAtMillis() < MOST_LAG_MILLIS;
+        return !tables.isEmpty()
+                && !pace.isResting()
+                && System.currentTimeMillis() - sink.currentAtMillis() < MOST_LAG_MILLIS;
     }
 
     String describe() {
@@ -42,7 +47,9 @@ final class TopicFills implements AutoCloseable {
     void step(Offsets position, BiPredicate<Target, Doubt> isProved) {
         if (sink.isFilling(tables.getFirst())) {
             current = current.or(() -> Optional.of(new TopicFill(spec, sink, admin, tables.getFirst(), position)));
+            long start = System.nanoTime();
             current.orElseThrow().step(position, isProved);
+            pace.workedOn(tables.getFirst(), start);
         }
         if (!sink.isFilling(tables.getFirst())) {
             tables.removeFirst();

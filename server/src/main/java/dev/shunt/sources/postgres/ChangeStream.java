@@ -103,11 +103,9 @@ final class ChangeStream {
     private void step(SlotStream stream) throws SQLException {
         boolean idle = !take(stream);
         boolean tick = System.nanoTime() - lastTickAt > TICK.toNanos();
-        boolean commits =
-                !changes.inTransaction() && changes.mayCommit() && (fill(idle) || isWorthCommitting(idle, tick));
-        if (commits) {
-            commit(stream);
-        }
+        boolean commits = !changes.inTransaction()
+                && changes.mayCommit()
+                && (fill(idle, stream) || commitIfWorthIt(idle, tick, stream));
         if (idle && !commits) {
             LockSupport.parkNanos(IDLE_PAUSE.toNanos());
         }
@@ -117,14 +115,24 @@ final class ChangeStream {
         }
     }
 
-    /** True if it has given the sink rows. */
-    private boolean fill(boolean idle) throws SQLException {
-        if (fills.isEmpty() || !hasCommitted || gaps.awaited().isPresent() || stop.isPresent()) {
-            return false;
+    /** True if it has had rows to commit. */
+    private boolean fill(boolean idle, SlotStream stream) throws SQLException {
+        return fills.isDue()
+                && hasCommitted
+                && gaps.awaited().isEmpty()
+                && stop.isEmpty()
+                && fills.step(position, changes.appliedUpTo(), idle, next -> {
+                    position = next;
+                    commit(stream);
+                });
+    }
+
+    private boolean commitIfWorthIt(boolean idle, boolean tick, SlotStream stream) throws SQLException {
+        boolean isWorthIt = isWorthCommitting(idle, tick);
+        if (isWorthIt) {
+            commit(stream);
         }
-        Optional<Position> next = fills.step(position, changes.appliedUpTo(), idle);
-        position = next.orElse(position);
-        return next.isPresent();
+        return isWorthIt;
     }
 
     private boolean isWorthCommitting(boolean idle, boolean tick) {

@@ -34,6 +34,11 @@ final class KeyRanges implements AutoCloseable {
         connection.setAutoCommit(false);
     }
 
+    /** For a caller that somebody waits for. */
+    void giveUpOnSilence() throws SQLException {
+        connection.setNetworkTimeout(Runnable::run, 1000 * Server.QUICK_SECONDS);
+    }
+
     /** @param columns the tuple's */
     List<String> keyOf(Tuple row, List<String> columns) {
         return key.stream().map(column -> row.text(columns.indexOf(column))).toList();

@@ -87,8 +87,8 @@ record Position(
             return new Copy(oid, origin.columns(), lsn, coverage.withColumnsOf(origin.coverage(), added), gap, fill);
         }
 
-        boolean lacksRows() {
-            return fill.filter(Fill::bringsRows).isPresent();
+        boolean lacksWhatIsInSight() {
+            return fill.filter(Fill::isMissedByReaders).isPresent();
         }
 
         /** It is unfinished again if the server's rows have changed unannounced, as another copy mends that. */
@@ -155,7 +155,7 @@ record Position(
     /** For another cluster, in which the columns that were being filled are absent, and their slots mean something else. */
     Position withoutColumnFills() {
         var next = new TreeMap<>(tables);
-        next.replaceAll((_, copy) -> copy.with(copy.fill.filter(Fill::bringsRows)));
+        next.replaceAll((_, copy) -> copy.with(copy.fill.filter(Fill::isMissedByReaders)));
         return withTables(next);
     }
 
@@ -207,6 +207,6 @@ record Position(
     /** Whether the stream has brought the tables that were copied earlier up to those copied later. */
     boolean isConsistent() {
         return tables.values().stream()
-                .allMatch(copy -> copy.lsn.filter(at -> at <= lsn).isPresent() && !copy.lacksRows());
+                .allMatch(copy -> copy.lsn.filter(at -> at <= lsn).isPresent() && !copy.lacksWhatIsInSight());
     }
 }

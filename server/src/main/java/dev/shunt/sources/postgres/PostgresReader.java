@@ -3,6 +3,7 @@ package dev.shunt.sources.postgres;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.postgres.Position.Copy;
 import dev.shunt.sources.sink.ColumnMatcher;
+import dev.shunt.sources.sink.FillPace;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceRecord;
@@ -14,17 +15,18 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.TreeSet;
 
 /** One run of a PostgreSQL source: takes over the slot, copies the tables that have no whole copy, and streams. */
 public final class PostgresReader {
     private PostgresReader() {}
 
     /** Ends only by throwing. */
-    public static void run(SourceSpec.Postgres spec, Sink sink) {
+    public static void run(SourceSpec.Postgres spec, Sink sink, FillPace pace) {
         Optional<StopAhead> stop = Optional.empty();
         while (true) {
             try {
-                read(spec, sink, stop);
+                read(spec, sink, pace, stop);
             } catch (StopAhead found) {
                 sink.rollBack();
                 stop = Optional.of(found);
@@ -32,11 +34,11 @@ public final class PostgresReader {
         }
     }
 
-    private static void read(SourceSpec.Postgres spec, Sink sink, Optional<StopAhead> stop) {
+    private static void read(SourceSpec.Postgres spec, Sink sink, FillPace pace, Optional<StopAhead> stop) {
         Position position = sink.record().positionAs(Position.class).orElseGet(() -> Position.first(sink.name()));
         try (var server = new Server(spec);
                 var rejected = new RejectedRows(sink);
-                var fills = new TableFills()) {
+                var fills = new TableFills(pace)) {
             server.requireNotToBeAwaited();
             position = position.on(Timeline.continuing(position, server))
                     .printingBytesAs(server.fixByteaOutput(position.byteaOutput()));
@@ -147,8 +149,8 @@ public final class PostgresReader {
     }
 
     /**
-     * The stream brings only rows that change, so a column that has been added here needs another copy, unless it is still hidden. So does
-     * one that had rounded values and has been widened.
+     * The stream brings only rows that change, so a column that has been added here needs another copy, unless it is still hidden. One
+     * that had rounded values and has been widened is read again beside the stream, unless a copy would mend other rows too.
      */
     private static Copy keep(Copy copy, Origin origin, Sink sink, Server server) throws SQLException {
         if (sink.record().inexactColumns().isEmpty()) {
@@ -157,7 +159,7 @@ public final class PostgresReader {
         if (copy.gap().isPresent()) {
             return copy;
         } else if (copy.oid() == origin.oid()
-                && !copy.lacksRows()
+                && !copy.lacksWhatIsInSight()
                 && lacksOnlyHiddenColumns(copy, origin)
                 && sink.beginFill(origin.target())) {
             List<Integer> slots = origin.target().hiddenSlots();
@@ -167,12 +169,29 @@ public final class PostgresReader {
                     ? copy
                     : copy.widenedTo(origin).with(Optional.of(Fill.of(slots, server.endOfUnwrittenLog())));
         }
-        boolean hasAllValues = copy.columns().containsAll(origin.columns())
-                && sink.addedColumns(origin.target()).isEmpty()
-                && sink.widenedColumns(origin.target()).isEmpty();
-        return copy.oid() == origin.oid() && hasAllValues
-                ? copy.withColumns(origin.columns()).with(copy.fill().filter(Fill::bringsRows))
-                : copy.unfinished();
+        if (copy.oid() != origin.oid()
+                || !copy.columns().containsAll(origin.columns())
+                || !sink.addedColumns(origin.target()).isEmpty()) {
+            return copy.unfinished();
+        }
+        Copy kept = copy.withColumns(origin.columns()).with(copy.fill().filter(Fill::isMissedByReaders));
+        return sink.widenedColumns(origin.target()).isEmpty() ? kept : afterWidening(kept, origin, sink);
+    }
+
+    private static Copy afterWidening(Copy copy, Origin origin, Sink sink) {
+        Target target = origin.target();
+        if (sink.featureLevel() < Fill.LEVEL_OF_ROUNDED
+                || sink.hasStaleRows(target)
+                || sink.inheritedRows(target).isPresent()
+                || copy.fill().filter(Fill::bringsRows).isPresent()) {
+            return copy.unfinished();
+        }
+        var rounded = new TreeSet<>(copy.fill().flatMap(Fill::rounded).orElse(List.of()));
+        rounded.addAll(origin.match()
+                .fields(sink.widenedColumns(target).stream()
+                        .map(target.columnNames()::indexOf)
+                        .toList()));
+        return copy.with(Optional.of(Fill.ofRounded(List.copyOf(rounded))));
     }
 
     private static boolean lacksOnlyHiddenColumns(Copy copy, Origin origin) {

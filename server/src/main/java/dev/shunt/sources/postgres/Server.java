@@ -19,7 +19,7 @@ final class Server implements AutoCloseable {
     /** Making a slot waits for the server's open transactions, and a filtered copy may long find no row. */
     private static final int SLOW_SECONDS = 600;
 
-    private static final int QUICK_SECONDS = 10;
+    static final int QUICK_SECONDS = 10;
     /** The names in the setting may be quoted, and their case does not count. */
     private static final String MAY_BE_AWAITED =
             "SELECT current_setting('synchronous_standby_names') ~* '(^|[\\s,(\"])([*]|shunt)($|[\\s,)\"])'";

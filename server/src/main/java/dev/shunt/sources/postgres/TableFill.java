@@ -1,6 +1,7 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.sources.sink.HiddenRows;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -17,11 +18,13 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Writes all of a table's rows while its stream goes on, a range of keys at a time. A range is read ahead of the stream, and written
  * once that has passed the place of the reading, without the rows that it has changed meanwhile. Those that are left are then just as
- * they were read. The rows of an added table are hidden until it has them all. See journal/filling-a-sources-column.md.
+ * they were read. The rows of an added table, and those that replace rounded ones, are kept back until it has them all.
+ * See journal/filling-a-sources-column.md.
  */
 final class TableFill implements AutoCloseable {
     private static final int RANGE_BYTES = 2 << 20;
@@ -53,7 +56,9 @@ final class TableFill implements AutoCloseable {
         private void take(Tuple tuple) {
             try {
                 RowChange row = target.upsert(layout.row(tuple));
-                rows.put(ByteBuffer.wrap(row.key()), () -> sink.add(row));
+                rows.put(
+                        ByteBuffer.wrap(row.key()),
+                        () -> unrounded.ifPresentOrElse(kept -> kept.add(row), () -> sink.add(row)));
                 bytes += row.key().length + row.row().length + OVERHEAD_BYTES;
             } catch (Unreadable why) {
                 String place = "row %s of %s".formatted(ranges.keyOf(tuple, origin.columns()), target.name());
@@ -78,6 +83,9 @@ final class TableFill implements AutoCloseable {
 
     /** False for a new column, and for a table that an earlier release has begun to fill in sight. */
     private final boolean isHidden;
+
+    /** Present for {@link Fill#rounded}. The stream goes on writing the table in sight meanwhile. */
+    private final Optional<HiddenRows> unrounded;
 
     private final Deque<Range> waiting = new ArrayDeque<>();
     /** A transaction from before this one may have written rows while the table was not yet published. */
@@ -109,12 +117,28 @@ final class TableFill implements AutoCloseable {
             firstSafeTransaction = Optional.of(server.query("SELECT txid_snapshot_xmax(txid_current_snapshot())")
                     .getFirst()[0]);
         } else {
-            target.hiddenColumns().forEach(columns::set);
+            start.rounded()
+                    .map(this::columnsFrom)
+                    .orElseGet(target::hiddenColumns)
+                    .forEach(columns::set);
         }
         ranges = new KeyRanges(server, origin, sink.maxRecordBytes());
         if (isHidden) {
             sink.hide(target);
         }
+        unrounded = start.rounded().map(_ -> new HiddenRows(target, sink::scratchMap));
+    }
+
+    private List<Integer> columnsFrom(List<String> onServer) {
+        return IntStream.range(0, target.columns().size())
+                .filter(column -> origin.match().field(column) != null
+                        && onServer.contains(origin.match().field(column)))
+                .boxed()
+                .toList();
+    }
+
+    Target target() {
+        return target;
     }
 
     boolean isDone() {
@@ -131,7 +155,7 @@ final class TableFill implements AutoCloseable {
             Optional<Fill> left = land(waiting.removeFirst());
             // Hidden rows go with the run, so the next must read their ranges again.
             return Optional.of(
-                    isHidden && !isDone
+                    (isHidden || unrounded.isPresent()) && !isDone
                             ? position
                             : position.with(target, position.copyOf(target).with(left)));
         }
@@ -149,6 +173,7 @@ final class TableFill implements AutoCloseable {
         isDone = hasReadAll && waiting.isEmpty() && ahead.isEmpty();
         if (isDone) {
             sink.endFill(target);
+            unrounded.ifPresent(kept -> kept.forEach(sink::add));
         }
         if (isDone && isHidden) {
             sink.reveal(target);
@@ -177,7 +202,7 @@ final class TableFill implements AutoCloseable {
             limit = Math.clamp(range.rows.size() * (long) RANGE_BYTES / (range.bytes + 1), 1, 4 * limit);
             List<String> after =
                     range.last.map(row -> ranges.keyOf(row, origin.columns())).orElse(read.after());
-            read = new Fill(read.slots(), read.from(), after, read.rows() + range.rows.size());
+            read = read.upTo(after, range.rows.size());
         }
         range.reaches = read;
         range.lsn = server.endOfUnwrittenLog();
@@ -188,13 +213,14 @@ final class TableFill implements AutoCloseable {
 
     /** The stream has a change of the row with this key. */
     void noteChange(Supplier<Object[]> keyRow) {
-        if (!waiting.isEmpty()) {
-            Object key = keyOf(keyRow);
+        if ((!waiting.isEmpty() || unrounded.isPresent()) && keyOf(keyRow) instanceof ByteBuffer key) {
+            unrounded.ifPresent(kept -> kept.delete(key.array()));
             waiting.forEach(range -> range.rows.remove(key));
         }
     }
 
     void noteTruncation() {
+        unrounded.ifPresent(HiddenRows::clear);
         waiting.forEach(range -> range.rows.clear());
     }
 
@@ -206,7 +232,13 @@ final class TableFill implements AutoCloseable {
 
     /** Whether an update that leaves out these columns cannot take them from the row here. */
     boolean mustLookAhead(BitSet leftOut, Object[] oldKey, boolean changesKey) {
-        if (!leftOut.intersects(columns)) {
+        if (unrounded.isPresent()
+                && !leftOut.isEmpty()
+                && (leftOut.intersects(columns)
+                        || sink.latestRow(target, oldKey).isEmpty())) {
+            // A value from ahead of the stream would be in sight.
+            throw new CopyNeeded(target, "an update has left out a large value that is being read again");
+        } else if (!leftOut.intersects(columns)) {
             return false;
         } else if (!hasReadAll || waiting.stream().anyMatch(range -> !range.reaches.equals(written))) {
             return true;
@@ -249,6 +281,7 @@ final class TableFill implements AutoCloseable {
     @Override
     public void close() throws SQLException {
         sink.dropHiddenRows(target);
+        unrounded.ifPresent(HiddenRows::close);
         ranges.close();
     }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.sources.postgres;
 
+import dev.shunt.sources.sink.FillPace;
 import dev.shunt.sources.sink.Sink;
 import java.sql.SQLException;
 import java.util.LinkedHashMap;
@@ -10,6 +11,15 @@ import java.util.SequencedMap;
 /** The tables of one run that are being filled, one after another. */
 final class TableFills implements AutoCloseable {
     private final SequencedMap<Long, TableFill> byOid = new LinkedHashMap<>();
+    private final FillPace pace;
+
+    interface Commit {
+        void at(Position position) throws SQLException;
+    }
+
+    TableFills(FillPace pace) {
+        this.pace = pace;
+    }
 
     void open(Server server, Sink sink, List<Origin> origins, Position position) throws SQLException {
         for (Origin origin : origins) {
@@ -20,8 +30,8 @@ final class TableFills implements AutoCloseable {
         }
     }
 
-    boolean isEmpty() {
-        return byOid.isEmpty();
+    boolean isDue() {
+        return !byOid.isEmpty() && !pace.isResting();
     }
 
     Optional<TableFill> of(long oid) {
@@ -32,14 +42,19 @@ final class TableFills implements AutoCloseable {
         return byOid.isEmpty() ? "" : byOid.firstEntry().getValue().describe();
     }
 
-    /** See {@link TableFill#step}. */
-    Optional<Position> step(Position position, long appliedUpTo, boolean isStreamIdle) throws SQLException {
+    /** Takes a {@link TableFill#step}. True if that has given the sink rows. */
+    boolean step(Position position, long appliedUpTo, boolean isStreamIdle, Commit commit) throws SQLException {
+        long start = System.nanoTime();
         TableFill first = byOid.firstEntry().getValue();
         Optional<Position> next = first.step(position, appliedUpTo, isStreamIdle);
         if (first.isDone()) {
             byOid.pollFirstEntry().getValue().close();
         }
-        return next;
+        if (next.isPresent()) {
+            commit.at(next.get());
+        }
+        pace.workedOn(first.target(), start);
+        return next.isPresent();
     }
 
     @Override

@@ -5,19 +5,31 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 
 /** The rows of a table that is being filled, kept in a scratch file until it has them all. */
-final class HiddenRows implements AutoCloseable {
+public final class HiddenRows implements AutoCloseable {
     private final StoreId table;
+    private final Supplier<ScratchMap> scratch;
     /** By key, the row of its last change. */
-    private final ScratchMap rows;
+    private ScratchMap rows;
 
-    HiddenRows(StoreId table, ScratchMap scratch) {
-        this.table = table;
-        rows = scratch;
+    public HiddenRows(Target target, Supplier<ScratchMap> scratch) {
+        this.scratch = scratch;
+        table = target.table().store().id();
+        rows = scratch.get();
     }
 
-    void add(RowChange change) {
+    public void delete(byte[] key) {
+        add(RowChange.delete(table, key));
+    }
+
+    public void clear() {
+        rows.close();
+        rows = scratch.get();
+    }
+
+    public void add(RowChange change) {
         rows.put(change.key(), change.row());
     }
 
@@ -25,7 +37,7 @@ final class HiddenRows implements AutoCloseable {
         return Optional.ofNullable(rows.get(key)).map(row -> new RowChange(table, key, row));
     }
 
-    void forEach(Consumer<RowChange> taker) {
+    public void forEach(Consumer<RowChange> taker) {
         rows.forEach((key, row) -> {
             var last = new RowChange(table, key, row);
             if (!last.deletes()) {

@@ -134,6 +134,10 @@ public final class Sink implements AutoCloseable {
 
     /** The most that a reader may take in as one record. It is copied a few times before it is found to be too large a row. */
     public long maxRecordBytes() {
+        return maxRecordBytes(database);
+    }
+
+    public static long maxRecordBytes(Database database) {
         return database.maxWriteBytes() / 4;
     }
 
@@ -246,8 +250,7 @@ public final class Sink implements AutoCloseable {
     /** Keeps an empty table's changes out of all commits until {@link #reveal}. They are lost if the run ends first. */
     public void hide(Target target) {
         dropHiddenRows(target);
-        StoreId table = target.table().store().id();
-        hidden.put(table, new HiddenRows(table, scratchMap()));
+        hidden.put(target.table().store().id(), new HiddenRows(target, this::scratchMap));
     }
 
     /** Adds the rows of a hidden table to the open transaction. */
@@ -473,9 +476,7 @@ public final class Sink implements AutoCloseable {
     public void truncate(Target target) {
         forgetStaleRows(target);
         watches.forEach(watch -> watch.noteTruncation(target.table().store().id()));
-        if (hiddenRowsOf(target).isPresent()) {
-            hide(target);
-        }
+        hiddenRowsOf(target).ifPresent(HiddenRows::clear);
         batch.deleteOwnRows(target.table().store().id());
         forEachOldRow(target, row -> add(target.delete(row)));
     }

@@ -20,7 +20,9 @@ class MySqlDdlTest {
             ALTER TABLE t RENAME COLUMN a TO c, ADD a INT                        | [a]
             ALTER TABLE t RENAME COLUMN a TO b, RENAME COLUMN b TO a             | [a, b]
             ALTER TABLE t ADD a INT, RENAME COLUMN a TO c                        | [a, c]
-            ALTER TABLE t ADD (c INT DEFAULT 1)                                  | rows
+            ALTER TABLE t ADD (c INT DEFAULT 1)                                  | [c]
+            ALTER TABLE t ADD COLUMN (c DECIMAL(9, 2), d INT NOT NULL, e INT)    | [d]
+            ALTER TABLE t ADD (c INT, PRIMARY KEY (c))                           | rows
             ALTER TABLE t DROP PARTITION p                                       | rows
             ALTER TABLE t /*!50100 TRUNCATE PARTITION p */                       | rows
             ALTER TABLE t DROP PRIMARY KEY                                       | rows
