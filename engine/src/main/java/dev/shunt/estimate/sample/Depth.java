@@ -20,6 +20,9 @@ public record Depth(int entriesPerShard, int stride) {
     private static final int LEAST_ENTRIES_PER_SHARD = 32;
     private static final int LEAST_SHARDS = 2;
 
+    /** Of longer rows fewer are taken, so that a sample fits a message and the coordinator's memory. */
+    private static final long LONG_BYTES_PER_ENTRY = 256;
+
     /** Sees a hot key, whichever shard has it. */
     public static Depth onAllShards(int entries, int shards) {
         return new Depth(Math.ceilDiv(entries, shards), 1);
@@ -34,7 +37,11 @@ public record Depth(int entriesPerShard, int stride) {
     /** The seed is fixed, so that the same state gives the same estimate. */
     public List<SampledRows> sample(StateReader state, ShardId shard, Store store, WorkContext work) {
         int number = store.id().number();
-        var sampler = new Sampler(store, state.traces(Space.of(store.id())), work);
+        var sampler = new Sampler(
+                store,
+                state.traces(Space.of(store.id())),
+                work,
+                LONG_BYTES_PER_ENTRY * Math.max(LEAST_ENTRIES_PER_SHARD, entriesPerShard));
         if (stride > 1) {
             Optional<SampledRows> all = sampler.whole(FEW_ENTRIES);
             if (all.isPresent() || (shard.number() + number) % stride != 0) {

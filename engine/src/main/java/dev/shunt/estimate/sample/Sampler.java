@@ -16,11 +16,14 @@ import dev.shunt.value.LongValues;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Collections;
 import java.util.Comparator;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SplittableRandom;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
@@ -40,10 +43,15 @@ final class Sampler {
     private final BitSet columns = new BitSet();
     private final WorkContext work;
     private final WorkContext.Reservation memory;
+    private final long mostLongBytes;
     private long longBytes;
 
-    /** @param work is charged for the sample's long values, until it is closed */
-    Sampler(Store store, Map<String, Trace> state, WorkContext work) {
+    /**
+     * @param work is charged for the sample's long values, until it is closed
+     * @param mostLongBytes once those have passed this, fewer rows stand for all
+     */
+    Sampler(Store store, Map<String, Trace> state, WorkContext work, long mostLongBytes) {
+        this.mostLongBytes = mostLongBytes;
         this.store = store;
         this.work = work;
         memory = work.newReservation();
@@ -84,25 +92,46 @@ final class Sampler {
         }
         var random = new SplittableRandom(seed);
         long pieces = Math.ceilDiv(trace.storedRows(), NEIGHBOURS);
-        var samples = new ArrayList<SampledRows>();
+        var drawn = new ArrayList<Stop>();
         // Strides are whole pieces, as a row that was drawn twice would pass for a value that repeats.
         for (int stop = 0; stop < stops; stop++) {
             long from = stop * pieces / stops * NEIGHBOURS;
             long until = Math.min(trace.storedRows(), (stop + 1) * pieces / stops * NEIGHBOURS);
             if (from < until) {
-                samples.add(readAt(random.nextLong(from, until), until - from));
+                drawn.add(new Stop(random.nextLong(from, until), until - from));
             }
         }
-        return samples;
+        Collections.shuffle(drawn, random);
+        return readWhileThereIsRoom(drawn);
+    }
+
+    private record Stop(long storedRow, long stride) {}
+
+    private List<SampledRows> readWhileThereIsRoom(List<Stop> stops) {
+        var samples = new TreeMap<Long, SampledRows>();
+        long covered = 0;
+        for (Iterator<Stop> left = stops.iterator(); left.hasNext() && hasRoom(); ) {
+            Stop stop = left.next();
+            samples.put(stop.storedRow, readAt(stop.storedRow, stop.stride));
+            covered += stop.stride;
+        }
+        double factor = (double) trace.storedRows() / covered;
+        return samples.values().stream().map(run -> run.scaled(factor)).toList();
     }
 
     /** All the rows, unless there are more than {@code most}. */
     Optional<SampledRows> whole(int most) {
         long stored = trace == null ? 0 : trace.storedRows();
-        return stored > (long) MOST_VERSIONS * most
-                ? Optional.empty()
-                : Optional.of(new SampledRows(read(PositionRange.ALL, most + 1), 1, stored, storedRowBytes()))
-                        .filter(all -> all.encoded().size() <= most);
+        if (stored > (long) MOST_VERSIONS * most) {
+            return Optional.empty();
+        }
+        Found all = read(PositionRange.ALL, most + 1);
+        if (all.count <= most && (all.count == all.encoded.size() || all.count <= NEIGHBOURS)) {
+            return Optional.of(new SampledRows(all.encoded, all.weight(), stored, storedRowBytes()));
+        }
+        longBytes = 0;
+        memory.resize(0);
+        return Optional.empty();
     }
 
     private SampledRows readAt(long storedRow, long stride) {
@@ -121,10 +150,14 @@ final class Sampler {
             }
         }
         // A ranking takes these rows for all that their partitions have, so it shows too many of them.
-        List<byte[]> encoded = read(range, NEIGHBOURS);
+        Found found = read(range, NEIGHBOURS);
+        List<byte[]> encoded = found.encoded;
         double weight = (double) stride / Math.max(1, trace.storedRowsIn(range, work));
         return new SampledRows(
-                encoded, shown == 0 ? weight : weight * shown / Math.max(1, encoded.size()), stride, storedRowBytes());
+                encoded,
+                shown == 0 ? weight * found.weight() : weight * shown / Math.max(1, encoded.size()),
+                stride,
+                storedRowBytes());
     }
 
     /** Of the largest run, as the newest rows are not packed yet. */
@@ -142,21 +175,41 @@ final class Sampler {
         return trace.storedRowsIn(PositionRange.within(key.toByteArray()), work);
     }
 
-    private List<byte[]> read(PositionRange range, int most) {
+    /** @param count includes the rows for which there was no room */
+    private record Found(List<byte[]> encoded, int count) {
+        double weight() {
+            return encoded.isEmpty() ? 1 : (double) count / encoded.size();
+        }
+    }
+
+    /** Without room, it counts no further than one row beyond a stop's. */
+    private Found read(PositionRange range, int most) {
         var encoded = new ArrayList<byte[]>();
+        int count = 0;
         BatchCursor cursor = rows.read(List.of(range), columns, work);
-        for (WeightedBatch batch; encoded.size() < most && (batch = cursor.next()) != null; ) {
-            for (int row = 0; encoded.size() < most && row < batch.size(); row++) {
-                var out = new ByteWriter();
-                out.writeVarLong(columns.length());
-                for (int column = 0; column < columns.length(); column++) {
-                    batch.write(column, row, out);
+        for (WeightedBatch batch;
+                count < most && (count == encoded.size() || count <= NEIGHBOURS) && (batch = cursor.next()) != null; ) {
+            for (int row = 0; count < most && row < batch.size(); row++, count++) {
+                if (hasRoom()) {
+                    encoded.add(encode(batch, row));
                 }
-                longBytes += LongValues.beyondOrdinary(out.size());
-                memory.resize(longBytes);
-                encoded.add(out.toByteArray());
             }
         }
-        return encoded;
+        return new Found(encoded, count);
+    }
+
+    private byte[] encode(WeightedBatch batch, int row) {
+        var out = new ByteWriter();
+        out.writeVarLong(columns.length());
+        for (int column = 0; column < columns.length(); column++) {
+            batch.write(column, row, out);
+        }
+        longBytes += LongValues.beyondOrdinary(out.size());
+        memory.resize(longBytes);
+        return out.toByteArray();
+    }
+
+    private boolean hasRoom() {
+        return longBytes <= mostLongBytes;
     }
 }

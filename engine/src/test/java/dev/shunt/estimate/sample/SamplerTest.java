@@ -59,13 +59,24 @@ class SamplerTest {
     void stopsAtItsAllowanceOfLongRows() {
         WorkContext tight = work.child("a sample", 4 << 20);
         write(LongStream.range(0, ROWS), id -> EngineRig.upsert(TABLE, id, "x"));
-        assertThat(new Sampler(TABLE, state, work.child("a sample", 0)).sample(100, 1))
+        assertThat(new Sampler(TABLE, state, work.child("a sample", 0), Long.MAX_VALUE).sample(100, 1))
                 .isNotEmpty();
 
         state = Map.of();
         write(LongStream.range(0, 90), id -> EngineRig.upsert(TABLE, id, "x".repeat(100_000)));
-        assertThatThrownBy(() -> new Sampler(TABLE, state, tight).sample(100, 1))
+        assertThatThrownBy(() -> new Sampler(TABLE, state, tight, Long.MAX_VALUE).sample(100, 1))
                 .isInstanceOf(WorkFailure.OutOfMemory.class);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {5, 90, 900})
+    void fewerLongRowsStandForAll(int count) {
+        write(LongStream.range(0, count), id -> EngineRig.upsert(TABLE, id, "x".repeat(100_000)));
+
+        List<SampledRows> runs = new Sampler(TABLE, state, work.child("a sample", 4 << 20), 250_000).sample(100, 1);
+
+        assertThat(runs.stream().flatMap(run -> run.encoded().stream())).hasSize(3);
+        assertThat(runs.stream().mapToDouble(SampledRows::rows).sum()).isCloseTo(count, withinPercentage(1));
     }
 
     @Test
@@ -126,8 +137,9 @@ class SamplerTest {
                 .mapToObj(id -> Batches.Weighted.of(1, id / partitionRows, id))
                 .toList());
 
-        List<SampledRows> runs =
-                new Sampler(ranking, Map.of("rows", Trace.empty(shape).insert(rows, work)), work).sample(400, 1);
+        List<SampledRows> runs = new Sampler(
+                        ranking, Map.of("rows", Trace.empty(shape).insert(rows, work)), work, Long.MAX_VALUE)
+                .sample(400, 1);
 
         assertThat(rows(runs, _ -> true)).isCloseTo(2.0 * ROWS / partitionRows, withinPercentage(5));
         assertThat(runs.stream().mapToDouble(SampledRows::storedRows).sum()).isCloseTo(ROWS, withinPercentage(1));
@@ -144,7 +156,7 @@ class SamplerTest {
     }
 
     private List<SampledRows> sample(int wanted) {
-        return new Sampler(TABLE, state, work).sample(wanted, 1);
+        return new Sampler(TABLE, state, work, Long.MAX_VALUE).sample(wanted, 1);
     }
 
     private static double rows(List<SampledRows> runs, LongPredicate wanted) {
