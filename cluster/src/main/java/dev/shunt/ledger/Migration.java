@@ -104,8 +104,11 @@ public record Migration(
         return options.rebuilt();
     }
 
-    /** The same change, by another plan. It keeps its share of the cluster, if it has one. */
+    /** The same change, by another plan. It keeps its share of the cluster, and the bounds that its budget was judged by. */
     public Migration carriedOutBy(Plan other, PlanFootprint itsFootprint, Forecast forecast) {
+        Estimate bounded = options.budget().filter(Budget::limitsTimeOrSize).isPresent()
+                ? forecast.estimate().withBounds(estimate.upperSeconds(), estimate.diskBytes(), estimate.memoryBytes())
+                : forecast.estimate();
         return new Migration(
                 id,
                 submission,
@@ -113,8 +116,7 @@ public record Migration(
                 itsFootprint,
                 edits,
                 undoes,
-                forecast.estimate(),
-                pacing,
+                bounded, pacing,
                 Math.max(reservedDiskBytes, forecast.diskToReserve(Budget.UNLIMITED)),
                 windowMillis,
                 startedAtMillis,

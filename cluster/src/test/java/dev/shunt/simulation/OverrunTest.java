@@ -69,10 +69,6 @@ class OverrunTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A migration that is planned again in bulk, for a row that no sample showed, is not held to its budget",
-            withExceptions = AssertionError.class)
     void aPatchThatIsBuiltInBulkKeepsToItsBudget() {
         start(Setup.steady());
         stopTraffic();
@@ -89,6 +85,33 @@ class OverrunTest {
         assertThat(1000 * ended.estimate().upperSeconds())
                 .as("the bound on the milliseconds of the plan that was carried out")
                 .isLessThanOrEqualTo(windowMillis);
+    }
+
+    @Test
+    void aWindowMustHoldThePatchAndTheBuildThatMayFollowIt() {
+        start(Setup.steady());
+        stopTraffic();
+        double alone = rehearsal.await(cluster.operator.begin(Change.FORK.target())).orElseThrow().estimate().upperSeconds();
+        start(Setup.steady());
+        stopTraffic();
+
+        assertThat(beginThePatch(60_000).estimate().upperSeconds()).isGreaterThan(alone + 1);
+        assertThat(rehearsal.migration().plan().transition().forks()).isPositive();
+    }
+
+    @Test
+    void oneThatHoldsOnlyTheBuildGetsThatAtOnce() {
+        start(Setup.steady());
+        stopTraffic();
+        long forBoth = (long) (1000 * beginThePatch(60_000).estimate().upperSeconds());
+        start(Setup.steady());
+        stopTraffic();
+
+        MigrationReport ended = rehearsal.await(cluster.operator.follow(beginThePatch(forBoth - 100)));
+
+        assertThat(ended.phase()).isEqualTo(Phase.DONE);
+        assertThat(rehearsal.migration().plan().transition().forks()).isZero();
+        Calm.settle(cluster, CompletableFuture.completedFuture(null));
     }
 
     private MigrationReport beginThePatch(long windowMillis) {

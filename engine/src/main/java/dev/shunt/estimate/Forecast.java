@@ -35,6 +35,10 @@ public record Forecast(
         return new Forecast(estimate, other, upkeepShare, leastUpkeepShare, leastLoadAfter, peakBytes, secondsBack);
     }
 
+    public Forecast with(Estimate other) {
+        return new Forecast(other, pacing, upkeepShare, leastUpkeepShare, leastLoadAfter, peakBytes, secondsBack);
+    }
+
     /** For a change without a budget. */
     public Forecast reservingNothing() {
         return new Forecast(estimate, pacing, upkeepShare, leastUpkeepShare, leastLoadAfter, 0, secondsBack);

@@ -40,10 +40,16 @@ final class PairCount {
         origins = new KeyOrigins(scope, contents, this::histogramOf, false);
         roughOrigins = new KeyOrigins(scope, contents, this::histogramOf, true);
         counted = observed.keys();
-        cautious = budget.diskBytes().isPresent() || budget.memoryBytes().isPresent();
-        mostRows = cautious || budget.windowMillis().isPresent()
-                ? MOST_ROWS_OF_A_SHARD * observed.shape().shardCount()
-                : MOST_ROWS_WITHOUT_A_LIMIT;
+        cautious = budget.limitsASize();
+        mostRows = mostRowsToScan(budget, observed.shape().shardCount());
+    }
+
+    /** One key that goes uncounted can pass any limit on a size, and the larger its store is, the more rows it can have unseen. */
+    private static double mostRowsToScan(Budget budget, int shards) {
+        if (budget.limitsASize()) {
+            return Double.POSITIVE_INFINITY;
+        }
+        return budget.windowMillis().isPresent() ? MOST_ROWS_OF_A_SHARD * shards : MOST_ROWS_WITHOUT_A_LIMIT;
     }
 
     /** As many as there is time for. */

@@ -100,9 +100,6 @@ class LargeKeysTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K8 (b): a table of over 25M rows in a shard is not scanned, so its rare key passes --max-disk",
-            withExceptions = AssertionError.class)
     void soIsOneOfATableThatIsTooLargeToScan() {
         assertIsCountedOrRefused(3_000);
     }

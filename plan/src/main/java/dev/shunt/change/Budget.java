@@ -27,7 +27,15 @@ public record Budget(
     }
 
     public boolean isUnlimited() {
-        return windowMillis.isEmpty() && diskBytes.isEmpty() && memoryBytes.isEmpty() && cpuShare.isEmpty();
+        return !limitsTimeOrSize() && cpuShare.isEmpty();
+    }
+
+    public boolean limitsTimeOrSize() {
+        return windowMillis.isPresent() || limitsASize();
+    }
+
+    public boolean limitsASize() {
+        return diskBytes.isPresent() || memoryBytes.isPresent();
     }
 
     public Budget withShare(double share) {

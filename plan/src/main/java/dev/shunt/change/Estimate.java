@@ -25,6 +25,10 @@ public record Estimate(
 
     public static final Estimate OF_NOTHING = new Estimate(0, 0, 0, 0, 0, 0, Upkeep.NONE, Basis.NONE, List.of());
 
+    public Estimate withBounds(double mostSeconds, long mostDiskBytes, long mostMemoryBytes) {
+        return new Estimate(seconds, mostSeconds, rowsRead, rowsWritten, mostDiskBytes, mostMemoryBytes, upkeep, basis, tables);
+    }
+
     /**
      * One view's part of the work and of the bounds, without what every migration takes.
      *

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.estimate.PatchRisk;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
@@ -118,8 +119,7 @@ public final class Admissions {
             List<Judge.Objection> objections,
             List<String> remedies,
             double secondsLostToPatches,
-            List<KeyScan> scansWanted,
-            boolean hasWideMargin) {
+            List<KeyScan> scansWanted, boolean hasWideMargin, long freeDiskBytes) {
         Ruling whateverTheTraffic() {
             return new Ruling(
                     forecast,
@@ -128,14 +128,19 @@ public final class Admissions {
                             .toList(),
                     remedies,
                     secondsLostToPatches,
-                    scansWanted,
-                    hasWideMargin);
+                    scansWanted, hasWideMargin, freeDiskBytes);
+        }
+
+        /** Whatever gets the second copy admitted is a remedy, as that is taken if only it fits. */
+        Ruling fallingBackOn(Ruling copying, Budget budget) {
+            Forecast worst = PatchRisk.covering(forecast, copying.forecast);
+            return new Ruling(worst, Judge.objections(worst, budget, freeDiskBytes), copying.remedies, secondsLostToPatches, scansWanted, hasWideMargin, freeDiskBytes);
         }
 
         /** For a change that has been admitted: only a disk that does fill ends it. Room that is not there is not reserved. */
         Ruling whateverTheEstimate() {
             Forecast kept = whateverTheTraffic().objections.isEmpty() ? forecast : forecast.reservingNothing();
-            return new Ruling(kept, List.of(), List.of(), secondsLostToPatches, scansWanted, hasWideMargin);
+            return new Ruling(kept, List.of(), List.of(), secondsLostToPatches, scansWanted, hasWideMargin, freeDiskBytes);
         }
     }
 
@@ -400,7 +405,7 @@ public final class Admissions {
                         .thenCompose(cheaper -> cheaper.filter(
                                         copy -> blockers.apply(copy.planned()).isEmpty())
                                 .map(CompletableFuture::<Admission>completedFuture)
-                                .orElseGet(() -> conclude(journal, request, planned, ruling, keys))));
+                                .orElseGet(() -> concludeForTheWorst(journal, request, planned, ruling, keys))));
     }
 
     /** Views that were kept fresh until one write came, and a change that was admitted, are not refused on a guess of their upkeep. */
@@ -426,6 +431,29 @@ public final class Admissions {
                 .filter(entry -> entry.restart().isPresent() && entry.request().equals(request))
                 .findFirst()
                 .flatMap(QueuedMigration::restart);
+    }
+
+    /** A budget must also hold the {@link BulkFallback} of a patch that may need one. If it holds only that, the patch is not tried. */
+    private CompletableFuture<Admission> concludeForTheWorst(
+            Journal journal, PlanRequest request, PlannedChange planned, Ruling patching, KeyCounter keys) {
+        Budget budget = budgetOf(request);
+        Plan patch = planned.plan();
+        Optional<Plan> fallback = Optional.of(patch)
+                .filter(_ -> budget.limitsTimeOrSize()
+                        && !beginsAgain(journal, request)
+                        && patch.rebuild().isEmpty()
+                        && PatchRisk.isIn(patch.transition()))
+                .flatMap(_ -> withoutPatches(journal, patch, patch.next().sources(), request.options().hold()));
+        if (fallback.isEmpty()) {
+            return conclude(journal, request, planned, patching, keys);
+        }
+        Plan bulk = fallback.get().withObstacle(Set.of(ChangeClass.GREEN), "its budget has no room to try a patch first");
+        return rule(candidate(journal, bulk, budget, keys), Look.CLOSE, Duration.ZERO).thenCompose(copying -> {
+            Ruling worst = patching.fallingBackOn(copying, budget);
+            return !worst.objections.isEmpty() && copying.objections.isEmpty() && saferThan(bulk, journal, request).isEmpty()
+                    ? conclude(journal, request, planned.carriedOutBy(bulk, journal.live()), copying, keys)
+                    : conclude(journal, request, planned, worst, keys);
+        });
     }
 
     private CompletableFuture<Admission> conclude(
@@ -465,33 +493,32 @@ public final class Admissions {
     /** The same migration without patches, unless that gains nothing. */
     CompletableFuture<Optional<Migration>> inBulk(Journal journal, RunningMigration running) {
         Migration old = running.migration();
-        var options = new PlanOptions(
-                false, false, true, Optional.empty(), old.plan().next().retainMillis(), old.hold());
-        Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.values()));
+        var request = new PlanRequest(List.of(), optionsInBulk(old.plan(), old.hold()));
         return CompletableFuture.supplyAsync(
-                        () -> term.ledger()
-                                .setAside()
-                                .plan(
-                                        unpatched,
-                                        journal,
-                                        journal.versionAfter(running).sources(),
-                                        options)
-                                .withObstacle(Set.of(ChangeClass.GREEN), "its patch was too much for an epoch"),
+                        () -> withoutPatches(journal, old.plan(), journal.versionAfter(running).sources(), old.hold())
+                                .map(plan -> plan.withObstacle(Set.of(ChangeClass.GREEN), "its patch was too much for an epoch"))
+                                .filter(plan -> saferThan(plan, journal, request).isEmpty()),
                         background)
-                .thenCompose(plan -> plan.transition().forks()
-                                        >= old.plan().transition().forks()
-                                || saferThan(plan, journal, new PlanRequest(List.of(), options))
-                                        .isPresent()
-                        ? CompletableFuture.completedFuture(Optional.<Migration>empty())
-                        : glance(journal, plan)
+                .thenCompose(bulk -> bulk.map(plan -> glance(journal, plan)
                                 .thenApply(ruling -> Optional.of(old.carriedOutBy(
                                         PlannedChange.listing(
                                                 old.declarationEdits(),
-                                                fills.withFills(
-                                                        plan, journal.live().catalog())),
+                                                fills.withFills(plan, journal.live().catalog())),
                                         PlannedChange.claimOf(plan, journal.live(), old.edits(), old.declarationEdits())
                                                 .footprint(),
-                                        ruling.whateverTheEstimate().forecast))));
+                                        ruling.whateverTheEstimate().forecast))))
+                        .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty())));
+    }
+
+    /** Empty if that has no fewer forks. */
+    private Optional<Plan> withoutPatches(Journal journal, Plan patch, List<SourceFile> sources, boolean hold) {
+        Planner unpatched = planner.taking(Precautions.avoiding(Shortcut.values()));
+        return Optional.of(term.ledger().setAside().plan(unpatched, journal, sources, optionsInBulk(patch, hold)))
+                .filter(plan -> plan.transition().forks() < patch.transition().forks());
+    }
+
+    private static PlanOptions optionsInBulk(Plan patch, boolean hold) {
+        return new PlanOptions(false, false, true, Optional.empty(), patch.next().retainMillis(), hold);
     }
 
     private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {
@@ -593,7 +620,7 @@ public final class Admissions {
             return CompletableFuture.completedFuture(ruling);
         }
         return CompletableFuture.completedFuture(ruling.scansWanted)
-                .thenComposeAsync(scans -> candidate.keys.count(scans, survey.observations()), term.loop())
+                .thenComposeAsync(scans -> candidate.keys.count(scans, survey.observations(), candidate.budget), term.loop())
                 .thenComposeAsync(
                         counted -> counted.complete() || candidate.budget.isUnlimited()
                                 ? ruleOn(counted, candidate, look, deadline)
@@ -610,7 +637,7 @@ public final class Admissions {
                 throw failure;
             }
             LOG.warn("could not estimate a migration", failure);
-            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), 0, List.of(), false);
+            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), 0, List.of(), false, observed.freeDiskBytes());
         }
     }
 
@@ -629,7 +656,7 @@ public final class Admissions {
                 model.scansWanted(),
                 model.scansWanted().isEmpty()
                         && WIDE_MARGIN * forecast.peakBytes() < observed.freeDiskBytes()
-                        && WIDE_MARGIN * forecast.leastUpkeepShare() < 1);
+                        && WIDE_MARGIN * forecast.leastUpkeepShare() < 1, observed.freeDiskBytes());
     }
 
     static Budget budgetOf(PlanRequest request) {

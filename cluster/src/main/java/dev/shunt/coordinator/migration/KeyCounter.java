@@ -1,5 +1,7 @@
 package dev.shunt.coordinator.migration;
 
+import java.util.concurrent.CompletionException;
+import dev.shunt.change.Budget;
 import dev.shunt.coordinator.migration.Surveyor.Survey;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
@@ -39,14 +41,14 @@ final class KeyCounter {
     }
 
     /** Call it on the loop. One scan follows another, to spare the nodes. It is incomplete if a shard was not counted. */
-    CompletableFuture<Survey> count(List<KeyScan> scans, Observations soFar) {
+    CompletableFuture<Survey> count(List<KeyScan> scans, Observations soFar, Budget budget) {
         if (scans.isEmpty()) {
             return CompletableFuture.completedFuture(new Survey(soFar, true));
         }
         KeyScan scan = scans.getFirst();
-        return (term.shape().featureLevel() >= 5 ? recallOrScan(scan) : scan(scan))
+        return (term.shape().featureLevel() >= 5 ? recallOrScan(scan) : scan(scan)).exceptionally(failure -> uncounted(Futures.cause(failure), budget))
                 .thenComposeAsync(
-                        keys -> keys.map(all -> count(scans.subList(1, scans.size()), soFar.with(Map.of(scan, all))))
+                        keys -> keys.map(all -> count(scans.subList(1, scans.size()), soFar.with(Map.of(scan, all)), budget))
                                 .orElseGet(() -> CompletableFuture.completedFuture(new Survey(soFar, false))),
                         term.loop());
     }
@@ -112,12 +114,31 @@ final class KeyCounter {
                 .thenApply(replies -> replies.stream().flatMap(Optional::stream).toList());
     }
 
-    /** Trying again would not make a scan cheaper. A count that shows no keys leaves the estimate to the samples. */
+    /** Any other failure may pass, but trying again would not make a scan cheaper. */
     private static Optional<KeyHistogram> insteadOf(Throwable failure) {
         LOG.warn("could not count a join's keys: {}", failure.getMessage());
-        return failure instanceof SqlException tooCostly && tooCostly.state() == SqlState.LIMIT_EXCEEDED
-                ? Optional.of(new KeyHistogram())
-                : Optional.empty();
+        if (isTooCostly(failure)) {
+            throw new CompletionException(failure);
+        }
+        return Optional.empty();
+    }
+
+    /** A count that shows no keys leaves the estimate to the samples, which cannot bound a size. */
+    private static Optional<KeyHistogram> uncounted(Throwable failure, Budget budget) {
+        if (!isTooCostly(failure)) {
+            throw new CompletionException(failure);
+        }
+        if (budget.limitsASize()) {
+            throw new SqlException(
+                    SqlState.LIMIT_EXCEEDED,
+                    "The change's size cannot be bounded, because counting the keys of one of its joins is too much for a node."
+                            + " Apply it without --max-disk and --max-memory, or aggregate by the join's key first. Nothing was changed.");
+        }
+        return Optional.of(new KeyHistogram());
+    }
+
+    private static boolean isTooCostly(Throwable failure) {
+        return failure instanceof SqlException refusal && refusal.state() == SqlState.LIMIT_EXCEEDED;
     }
 
     /** Present if each shard was counted once. */
