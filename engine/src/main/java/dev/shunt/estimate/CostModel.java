@@ -46,8 +46,8 @@ public final class CostModel {
 
     private static final double EPOCHS_OF_A_STAGE = 0.5;
 
-    /** New state that takes so many times the upkeep of the old is costlier by more than samples are off. */
-    private static final double CLEARLY_COSTLIER = 4;
+    /** A refusal rests on a close look, whose counts are tested to this factor. New state that takes so many times the upkeep of the old is costlier. */
+    private static final double CLEARLY_COSTLIER = 2;
 
     private static final double SECONDS_WORTH_A_WARNING = 2;
 
@@ -223,7 +223,7 @@ public final class CostModel {
         Observations.Traffic traffic = observed.traffic();
         double forRows = 1 - SECONDS_OF_AN_EMPTY_EPOCH / Math.max(SECONDS_OF_AN_EMPTY_EPOCH, traffic.epochSeconds());
         double onTop = traffic.load() * Math.min(forRows, MOST_LOAD_THAT_STAYS) + leastUpkeep;
-        if (onTop <= 1 || leastUpkeep <= CLEARLY_COSTLIER * freedUpkeep.leastSteps() / shards / bestStepsPerSecond()) {
+if (onTop <= 1 || leastUpkeep <= CLEARLY_COSTLIER * freedUpkeep.leastSteps() / shards / bestStepsPerSecond()) {
             return leastUpkeep;
         }
         double freed = freedUpkeep.steps() / shards / bestStepsPerSecond();

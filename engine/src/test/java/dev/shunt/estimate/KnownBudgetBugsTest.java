@@ -341,10 +341,6 @@ class KnownBudgetBugsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A change is admitted and holds writers back if its state is under four times as costly as what it frees",
-            withExceptions = AssertionError.class)
     void norIfTheyReplaceOneOfTheirOwnKind() {
         assertThreeViewsAreRefusedOrLeaveRoom("SELECT parcel, sum(kg) FROM scans GROUP BY 1", 450_000);
     }
