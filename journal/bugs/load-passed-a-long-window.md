@@ -11,7 +11,10 @@ From feature level 5 the gateway is told why, and then waits until the migration
 
 Holding every load back for every window would need no guess, but a window of an hour would then stop a load of ten seconds.
 
-**What is left.** A load that takes over three times the guess can still pass a window. So can a statement that has read over 200,000 keys or reserves its place: it asks for its turn without saying how many rows it has.
+**What is left.** A load that takes over three times the guess can still pass a window.
+
+**Statements.** One that had read over 200,000 keys, or reserved its place, asked for its turn without saying how many rows it had, and so waited only for a window's last minute.
+From feature level 5 it says so, and is judged as a load is. It still gives up with `40001` after two minutes. The test is `CostlyLoadTest.oneOfMinutesWaitsForALongWindowToo`.
 
 **Cost.** A large load can wait for a whole migration. Other writes go on.
 

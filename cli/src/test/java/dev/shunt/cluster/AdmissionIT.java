@@ -167,7 +167,7 @@ class AdmissionIT {
     }
 
     @Test
-    void aHeldVersionThatOutgrowsItsDiskIsRolledBack() throws SQLException {
+    void aHeldVersionThatOutgrowsItsDiskIsFreedUntilItIsPromoted() throws SQLException {
         String tables = TABLE + "CREATE TABLE notes (id BIGINT PRIMARY KEY, code TEXT);";
         cluster.apply(tables);
         long limit = 2 << 20;
@@ -181,7 +181,7 @@ class AdmissionIT {
         int rows = 0;
         try (Connection connection = cluster.connect(0)) {
             // A code takes about 40 bytes, so these fit the limit, but not twice, as in a merge.
-            while (rows < 30_000 && endOf(held).isEmpty()) {
+            while (rows < 30_000 && freed(held).isEmpty()) {
                 Postgres.execute(
                         connection,
                         IntStream.range(rows, rows += 5_000)
@@ -194,15 +194,28 @@ class AdmissionIT {
             }
         }
 
-        Eventually.eventually(() -> assertThat(endOf(held)).isPresent());
-        assertThat(endOf(held).orElseThrow().detail()).contains("while it was held", "--max-disk is 2");
+        Eventually.eventually(() -> assertThat(freed(held)).isPresent());
+        assertThat(freed(held).orElseThrow().detail()).contains("while it was held", "--max-disk is 2");
         assertThat(rows).as("rows until then").isGreaterThan(10_000);
+        try (Connection connection = cluster.connect(0)) {
+            Postgres.execute(connection, "INSERT INTO notes VALUES (-1, 'late'); FLUSH");
+            assertThatThrownBy(() -> Postgres.execute(connection, "SELECT * FROM held.codes"))
+                    .isInstanceOf(SQLException.class);
+            assertThat(cluster.shunt("promote", Long.toString(held)).exit()).isZero();
+            try (var statement = connection.createStatement();
+                    var codes = statement.executeQuery("SELECT count(*) FROM codes")) {
+                assertThat(codes.next()).isTrue();
+                assertThat(codes.getInt(1)).isEqualTo(rows + 1);
+            }
+        }
         cluster.apply(TABLE, "--allow-data-loss");
     }
 
-    private static Optional<MigrationReport> endOf(long migration) {
+    private static Optional<MigrationReport> freed(long migration) {
         return history().migrations().stream()
-                .filter(each -> each.id() == migration && each.phase() == Phase.ROLLED_BACK)
+                .filter(each -> each.id() == migration
+                        && each.phase() == Phase.HELD
+                        && each.detail().contains("freed"))
                 .findFirst();
     }
 

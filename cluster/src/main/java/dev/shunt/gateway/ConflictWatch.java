@@ -68,19 +68,19 @@ final class ConflictWatch implements AutoCloseable {
     }
 
     /** Empty if there is a conflict. Otherwise it gives the condition under which the load must commit, at once. */
-    Optional<KeysRead> validate(long load) {
+    Optional<KeysRead> validate(long load, Optional<Long> rows) {
         keepRecentWrites();
         read.sort();
         keepRecentWrites();
         List<KeyBounds> bounds = boundsRead.build();
         if (boundsWritten.stream().anyMatch(other -> bounds.stream().anyMatch(other::overlaps))
                 || written.stream().anyMatch(read::contains)
-                || conflicts(fetch(Optional.empty()), bounds)) {
+                || conflicts(fetch(Optional.empty(), Optional.empty()), bounds)) {
             return Optional.empty();
         }
         long deadline = System.nanoTime() + WriteSender.PATIENCE_WHILE_BEHIND.toNanos();
         do {
-            RecentWrites last = fetch(Optional.of(load));
+            RecentWrites last = fetch(Optional.of(load), rows);
             if (conflicts(last, bounds)) {
                 return Optional.empty();
             } else if (last.paused()) {
@@ -108,7 +108,7 @@ final class ConflictWatch implements AutoCloseable {
     }
 
     private void keepRecentWrites() {
-        for (KeysWritten keys : fetch(Optional.empty()).keys()) {
+        for (KeysWritten keys : fetch(Optional.empty(), Optional.empty()).keys()) {
             keys.hashes()
                     .ifPresentOrElse(
                             hashes -> Arrays.stream(hashes).forEach(written::add),
@@ -124,9 +124,10 @@ final class ConflictWatch implements AutoCloseable {
                         .orElse(true));
     }
 
-    private RecentWrites fetch(Optional<Long> pauseFor) {
+    private RecentWrites fetch(Optional<Long> pauseFor, Optional<Long> rows) {
         try {
-            RecentWrites recent = coordinator.ask(ToCoordinator.RECENT_WRITES, new FindWrites(fetchedUpTo, pauseFor));
+            RecentWrites recent =
+                    coordinator.ask(ToCoordinator.RECENT_WRITES, new FindWrites(fetchedUpTo, pauseFor, rows));
             // A deposed coordinator may know less than was fetched before.
             fetchedUpTo.replaceAll((_, earlier) -> earlier.covers(recent.upTo()) ? earlier : recent.upTo());
             fetchedAt = System.nanoTime();

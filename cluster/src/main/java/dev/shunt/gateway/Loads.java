@@ -186,7 +186,9 @@ final class Loads {
             LoadManifest manifest = finish();
             forgetOnceGone(Requester.current());
             var write = new Write(tables, List.of(), List.of(), sourceOffset);
-            return (watch.isPresent() ? watch.get().validate(upload.number()) : Optional.of(listedReads.build()))
+            return (watch.isPresent()
+                            ? watch.get().validate(upload.number(), upload.rowsToTell())
+                            : Optional.of(listedReads.build()))
                     .map(reads -> writes.send(write, reads, deleted, Optional.of(manifest), reserved))
                     .orElseGet(Outcome.Conflict::new);
         }
@@ -199,7 +201,8 @@ final class Loads {
                     .toList();
             OpenLoad next = open(rerunMemory, true);
             try {
-                return new Rerun(next, reserve(new ToCoordinator.Reserve(next.upload.number(), bounds)));
+                return new Rerun(
+                        next, reserve(new ToCoordinator.Reserve(next.upload.number(), bounds, upload.rowsToTell())));
             } catch (RuntimeException e) {
                 next.close();
                 throw e;

@@ -43,7 +43,7 @@ import java.util.stream.Stream;
  * The swap goes straight to DONE if the epoch that is published already has the new version's stores.
  *
  * <p>A migration that was asked to hold goes from FILLING to HELD, once an epoch that can serve both versions has been
- * published. It stays there until a person swaps it in or rolls it back.
+ * published. It stays there until a person swaps it in or rolls it back, even if its state has to be freed.
  *
  * <p>One that must give up its hidden state, as for a view that is set aside, goes back to QUEUED. One that falls behind a
  * heavy write keeps its phase.
@@ -301,8 +301,14 @@ public record Journal(
                 .plan()
                 .rebuild()
                 .map(_ -> new Standstill(committed, migration.startedAtMillis(), Optional.empty()));
-        var started = new RunningMigration(
-                migration, false, FillProgress.none(migration.id()), 0, standstill, Optional.empty());
+        var building = new RunningMigration(
+                migration, false, FillProgress.none(migration.id()), 0, standstill, Optional.empty(), Optional.empty());
+        RunningMigration started = queue.find(migration.id())
+                .flatMap(QueuedMigration::restart)
+                .flatMap(Restart::holdLimit)
+                .flatMap(HoldLimit::freedBecause)
+                .map(building.heldAt(migration.startedAtMillis())::freed)
+                .orElse(building);
         return Optional.of(with(
                         Stream.concat(running.stream(), Stream.of(started)).toList(),
                         queue.without(migration.id()),
@@ -329,6 +335,7 @@ public record Journal(
                                 FillProgress.none(migration.id()),
                                 current.refusedSteps(),
                                 Optional.empty(),
+                                Optional.empty(),
                                 Optional.empty()))
                         .spending(migration.plan())
                         .numbered(
@@ -338,7 +345,11 @@ public record Journal(
     }
 
     /** Void once the migration has swapped or turned back. A plan that was made before cannot begin afterwards. */
-    Optional<Journal> requeue(Step.Requeue step, CommitPoint committed, long generation) {
+    Optional<Journal> requeue(
+            Step.Requeue step,
+            CommitPoint committed,
+            long generation,
+            Function<RunningMigration, Optional<HoldLimit>> keptLimit) {
         return running(step.migration()).filter(RunningMigration::canBeRequeued).map(current -> {
             Migration migration = current.migration();
             var restart = new Restart(
@@ -348,10 +359,24 @@ public record Journal(
                     committed,
                     generation,
                     migration.pacing().allowedRowsPerSecond(),
-                    migration.windowEndsAtMillis());
+                    migration.windowEndsAtMillis(),
+                    keptLimit.apply(current));
             return with(without(current), queue.with(QueuedMigration.restarting(migration, restart)), history)
                     .withNumbersTaken(1);
         });
+    }
+
+    Optional<Journal> freeHold(Step.FreeHold step) {
+        return running(step.migration())
+                .filter(current -> current.phase() == Phase.HELD && !current.isFreed())
+                .map(current -> with(current.freed(step.reason())));
+    }
+
+    Optional<Journal> refillHold(Step.RefillHold step, CommitPoint committed, long generation) {
+        var again = new Step.Requeue(step.migration(), "it is built again, to be promoted", step.atMillis());
+        return running(step.migration())
+                .filter(RunningMigration::isFreed)
+                .flatMap(_ -> requeue(again, committed, generation, _ -> Optional.empty()));
     }
 
     /** Void once the migration has swapped or turned back. */

@@ -576,6 +576,13 @@ public final class Ledger implements LogApplier {
             case Step.Requeue step -> requeue(step);
             case Step.FallBehind(long migration) ->
                 moveTo(journal.fallBehind(migration).map(state.withGenerationEnded()::journalled));
+            case Step.FreeHold step -> moveTo(journal.freeHold(step).map(state::journalled));
+            case Step.RefillHold step -> {
+                ClusterState ended = state.withGenerationEnded();
+                yield moveTo(
+                        journal.refillHold(step, committed(), ended.generation().number())
+                                .map(ended::journalled));
+            }
             case Step.Swap step -> swap(step);
             case Step.MendText step -> moveTo(journal.mend(step.text()).map(state::journalled));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
@@ -630,8 +637,12 @@ public final class Ledger implements LogApplier {
     private Verdict requeue(Step.Requeue step) {
         Journal journal = state.journal();
         ClusterState ended = state.withGenerationEnded();
-        Optional<ClusterState> next =
-                journal.requeue(step, committed(), ended.generation().number()).map(ended::journalled);
+        Optional<ClusterState> next = journal.requeue(
+                        step,
+                        committed(),
+                        ended.generation().number(),
+                        running -> running.holdLimit().filter(_ -> featureLevel() >= 5))
+                .map(ended::journalled);
         if (next.isPresent()) {
             RunningMigration running = journal.running(step.migration()).orElseThrow();
             List<StoreId> stopped = running.stoppedIn(journal.live().dataflow());

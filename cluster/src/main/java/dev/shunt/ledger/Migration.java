@@ -116,7 +116,8 @@ public record Migration(
                 itsFootprint,
                 edits,
                 undoes,
-                bounded, pacing,
+                bounded,
+                pacing,
                 Math.max(reservedDiskBytes, forecast.diskToReserve(Budget.UNLIMITED)),
                 windowMillis,
                 startedAtMillis,
@@ -151,6 +152,17 @@ public record Migration(
         return Math.max(
                 estimate.seconds(),
                 pacing.allowedRowsPerSecond().map(rate -> rows / rate).orElse(0.0));
+    }
+
+    /**
+     * Whether it has begun again, and what is left of its window only just holds its bound at full pace. Its share was judged for
+     * one build. Making up for those that heavy writes have cost it is upkeep, as a catch-up is.
+     */
+    public boolean mustHurryAt(long nowMillis) {
+        return options.budget().flatMap(Budget::cpuShare).isEmpty()
+                && windowEndsAtMillis()
+                        .filter(end -> end - nowMillis <= 1000 * estimate.upperSeconds())
+                        .isPresent();
     }
 
     public Optional<Long> windowEndsAtMillis() {

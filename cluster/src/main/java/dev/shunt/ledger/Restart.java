@@ -3,6 +3,7 @@ package dev.shunt.ledger;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.Publication;
 import dev.shunt.rehearsal.WrongView;
+import dev.shunt.value.Since;
 import java.util.Optional;
 
 /**
@@ -15,6 +16,7 @@ import java.util.Optional;
  * @param generation the first in which the shards have nothing of the earlier plan
  * @param allowedRowsPerSecond its share of the cluster, if it had one
  * @param windowEndsAtMillis present if it had a window
+ * @param holdLimit present if it is a hold that keeps its limit on disk
  */
 public record Restart(
         String reason,
@@ -23,7 +25,8 @@ public record Restart(
         CommitPoint after,
         long generation,
         Optional<Double> allowedRowsPerSecond,
-        Optional<Long> windowEndsAtMillis) {
+        Optional<Long> windowEndsAtMillis,
+        @Since(5) Optional<HoldLimit> holdLimit) {
 
     /** What is left of its window, if that can still be kept. Later migrations must then leave it room. */
     public Optional<Long> windowLeft(long nowMillis, double upperSeconds) {

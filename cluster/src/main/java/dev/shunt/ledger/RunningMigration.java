@@ -1,6 +1,7 @@
 package dev.shunt.ledger;
 
 import dev.shunt.admin.DeclarationEdit;
+import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableWork;
@@ -11,6 +12,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Rebase;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -22,7 +24,8 @@ public record RunningMigration(
         FillProgress progress,
         int refusedSteps,
         Optional<Standstill> standstill,
-        Optional<Long> heldAtMillis) {
+        Optional<Long> heldAtMillis,
+        @Since(5) Optional<String> freedBecause) {
     /** The plan that is being carried out: the migration's own, or the way back from it. */
     public Plan plan() {
         return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
@@ -40,7 +43,7 @@ public record RunningMigration(
 
     /** Whether the shards keep its hidden state. */
     boolean isInTransition() {
-        return !swapped && (migration.hold() || migration.needsFilling());
+        return !swapped && !isFreed() && (migration.hold() || migration.needsFilling());
     }
 
     /** A rebuild has stopped views on account of its plan, and cannot take another. */
@@ -50,7 +53,7 @@ public record RunningMigration(
 
     /** One that edits nothing only builds live views again, which the cluster begins anew by itself, unless a person asked for it or holds it. */
     public boolean canBeRequeued() {
-        return isInTransition()
+        return (isInTransition() || isFreed())
                 && !isUndoing()
                 && (migration.hold()
                         || !migration.edits().isEmpty()
@@ -75,7 +78,27 @@ public record RunningMigration(
 
     /** Whether it is a hold that was ready, and has yet to catch up with a heavy write. */
     public boolean isHeldButBehind() {
-        return phase() == Phase.HELD && !progress.finished();
+        return phase() == Phase.HELD && !progress.finished() && !isFreed();
+    }
+
+    /** Whether it is a hold that has given up its state, to keep to its limit on disk. */
+    public boolean isFreed() {
+        return freedBecause.isPresent();
+    }
+
+    RunningMigration freed(String reason) {
+        return new RunningMigration(
+                migration, swapped, progress.unfinished(), refusedSteps, standstill, heldAtMillis, Optional.of(reason));
+    }
+
+    /** Present for a hold with a limit on disk. */
+    public Optional<HoldLimit> holdLimit() {
+        return migration
+                .options()
+                .budget()
+                .flatMap(Budget::diskBytes)
+                .filter(_ -> migration.hold())
+                .map(bytes -> new HoldLimit(bytes, freedBecause));
     }
 
     /** For a rebuild, or the way back from one, as far as the checkpoints have recorded it. */
@@ -97,15 +120,16 @@ public record RunningMigration(
     }
 
     RunningMigration with(FillProgress later) {
-        return new RunningMigration(migration, swapped, later, refusedSteps, standstill, heldAtMillis);
+        return new RunningMigration(migration, swapped, later, refusedSteps, standstill, heldAtMillis, freedBecause);
     }
 
     RunningMigration heldAt(long atMillis) {
-        return new RunningMigration(migration, swapped, progress, refusedSteps, standstill, Optional.of(atMillis));
+        return new RunningMigration(
+                migration, swapped, progress, refusedSteps, standstill, Optional.of(atMillis), freedBecause);
     }
 
     RunningMigration swappedIn() {
-        return new RunningMigration(migration, true, progress, refusedSteps, standstill, heldAtMillis);
+        return new RunningMigration(migration, true, progress, refusedSteps, standstill, heldAtMillis, freedBecause);
     }
 
     /** For a rebuild that has not swapped. */
@@ -116,11 +140,13 @@ public record RunningMigration(
                 progress.turnedBack(),
                 refusedSteps,
                 standstill.map(stopped -> stopped.undone(step)),
-                heldAtMillis);
+                heldAtMillis,
+                freedBecause);
     }
 
     RunningMigration withRefusedSteps(int more) {
-        return new RunningMigration(migration, swapped, progress, refusedSteps + more, standstill, heldAtMillis);
+        return new RunningMigration(
+                migration, swapped, progress, refusedSteps + more, standstill, heldAtMillis, freedBecause);
     }
 
     /** The views that stand still for it, if it is a rebuild. */
@@ -154,6 +180,7 @@ public record RunningMigration(
         return report(
                 phase(),
                 undoneBecause()
+                        .or(() -> freedBecause)
                         .orElse(
                                 isHeldButBehind()
                                         ? "it is catching up with a heavy write, and cannot be read until then"

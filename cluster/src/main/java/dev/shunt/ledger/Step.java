@@ -146,6 +146,14 @@ public sealed interface Step {
     @Since(5)
     record FallBehind(long migration) implements Step {}
 
+    /** Frees the hidden state of a hold, which stays held. It cannot be read or swapped in until it has been built again. */
+    @Since(5)
+    record FreeHold(long migration, String reason) implements Step {}
+
+    /** A {@link Requeue} of a hold that was freed, for its promotion. It is about to be live, so its limit on disk ends. */
+    @Since(5)
+    record RefillHold(long migration, long atMillis) implements Step {}
+
     /**
      * The point of no return: the new catalog and dataflow replace the old.
      *

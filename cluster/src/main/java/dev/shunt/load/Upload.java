@@ -36,6 +36,7 @@ public final class Upload {
     private Slice slice;
     private int files;
     private long bytes;
+    private long rows;
 
     private Upload(LoadUploader uploader, Routes routes, long mostSliceBytes) {
         this.uploader = uploader;
@@ -72,6 +73,11 @@ public final class Upload {
         return slice.bytes() >= sliceBytes() || (!isHuge() && slice.rows() >= routes.sliceRows());
     }
 
+    /** Empty while the coordinator may be too old to be told of them. */
+    public Optional<Long> rowsToTell() {
+        return Optional.of(rows + slice.rows()).filter(_ -> routes.shape().featureLevel() >= 5);
+    }
+
     /** Sends what was added since the last call, which takes memory until the result completes. */
     public CompletableFuture<?> sendSlice() {
         if (slice.rows() == 0) {
@@ -80,6 +86,7 @@ public final class Upload {
         List<Delivery> deliveries = slice.files(number(), files);
         files += deliveries.size();
         bytes += slice.bytes();
+        rows += slice.rows();
         slice = new Slice(routes);
         if (files > MOST_FILES) {
             throw new SqlException(

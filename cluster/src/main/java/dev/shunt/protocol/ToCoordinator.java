@@ -173,8 +173,12 @@ public interface ToCoordinator {
      * Asks what has been written to each table after a point.
      *
      * @param pauseFor a load that is about to commit, for which other writers should wait a moment
+     * @param rows that load's
      */
-    record FindWrites(Map<StoreId, CommitPoint> after, Optional<Long> pauseFor) {}
+    record FindWrites(
+            Map<StoreId, CommitPoint> after,
+            Optional<Long> pauseFor,
+            @Since(5) Optional<Long> rows) {}
 
     /** If {@code paused}, nothing will be written after {@code upTo} until the load commits, provided that it does so at once. */
     record RecentWrites(List<KeysWritten> keys, CommitPoint upTo, boolean paused) {}
@@ -240,7 +244,8 @@ public interface ToCoordinator {
     record Unlock(WritePart.Id holder, Optional<long[]> hashes) {}
 
     /** Puts an open load ahead of all later changes of the keys within these bounds. */
-    record Reserve(long load, List<KeyBounds> bounds) {}
+    record Reserve(
+            long load, List<KeyBounds> bounds, @Since(5) Optional<Long> rowsOfLastRun) {}
 
     /** The piece that commits a transaction. The lease stays out of the log. */
     record LeasedWrite(WritePart part, Lease lease) {}

@@ -173,12 +173,17 @@ public final class EventDrivenGateway implements Worker.Readers {
 
     /** Asks once for the place of a load, which then never commits. */
     public CompletableFuture<Boolean> reserve(List<KeyBounds> bounds) {
-        return withLoad(1, upload -> ask(ToCoordinator.RESERVE, new ToCoordinator.Reserve(upload.number(), bounds)));
+        return reserve(bounds, Optional.empty());
+    }
+
+    public CompletableFuture<Boolean> reserve(List<KeyBounds> bounds, Optional<Long> rows) {
+        return withLoad(
+                1, upload -> ask(ToCoordinator.RESERVE, new ToCoordinator.Reserve(upload.number(), bounds, rows)));
     }
 
     /** Asks until the load has its place, as a statement does. It never commits either. */
     public CompletableFuture<Boolean> awaitPlace(List<KeyBounds> bounds) {
-        return withLoad(1, upload -> awaitPlace(new ToCoordinator.Reserve(upload.number(), bounds)));
+        return withLoad(1, upload -> awaitPlace(new ToCoordinator.Reserve(upload.number(), bounds, Optional.empty())));
     }
 
     private CompletableFuture<Boolean> awaitPlace(ToCoordinator.Reserve request) {

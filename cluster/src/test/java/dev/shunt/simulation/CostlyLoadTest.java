@@ -257,6 +257,19 @@ class CostlyLoadTest {
         assertThat(await(client().gateway().reserve(bounds))).isTrue();
     }
 
+    @Test
+    void oneOfMinutesWaitsForALongWindowToo() {
+        slowEpochs();
+        MigrationReport begun = regroup(within(ofSeconds(110)));
+        Store.Table orders = basis.catalog().tables().get("orders").store();
+        List<KeyBounds> bounds = List.of(KeyBounds.ofWholeTable(orders.id()));
+        Optional<Long> rows = Optional.of(10L * ALWAYS_LARGE_ROWS);
+
+        assertThat(await(client().gateway().reserve(bounds, rows))).isFalse();
+        await(cluster.operator.follow(begun));
+        assertThat(await(client().gateway().reserve(bounds, rows))).isTrue();
+    }
+
     /** The statement would fail if it could not read its rows at the point before its place. */
     @Test
     void aHoldLeavesAStatementThatHasReservedItsPlaceTheEpochBefore() {

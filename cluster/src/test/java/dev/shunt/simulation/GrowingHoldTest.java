@@ -10,7 +10,11 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.database.SetAside;
+import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.Step;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.disk.SimulatedReplicas;
@@ -50,9 +54,6 @@ class GrowingHoldTest implements Observer {
     private long ordersAtTheCut;
 
     @Test
-    @ExpectedToFail(
-            value = "An admitted hold is rolled back once it nears its limit on disk",
-            withExceptions = BrokenPromise.class)
     void itIsNotAbandoned() {
         long held = holdAndWrite();
 
@@ -74,6 +75,53 @@ class GrowingHoldTest implements Observer {
                 .flatMap(saved -> saved.bytesByNode(held).values().stream())
                 .reduce(0L, Math::max);
         promised(() -> assertThat(most).as("its bytes on one node").isLessThanOrEqualTo(LIMIT_BYTES));
+    }
+
+    @Test
+    void itGivesUpItsStateUntilItIsPromoted() {
+        long held = holdAndWrite();
+        cluster.crash(cluster.log.leader().orElseThrow());
+        rehearsal.world.runFor(ofSeconds(20));
+        assertIsHeldWithoutState(held);
+
+        assertThat(rehearsal.await(cluster.operator.promote(held)).phase()).isEqualTo(Phase.DONE);
+
+        assertThat(cluster.state().journal().live().catalog().relations()).containsKey("each_order");
+    }
+
+    @Test
+    void itKeepsItsLimitIfItBeginsAgain() {
+        long held = hold();
+        beginAgain(held);
+
+        writeManyOrders();
+
+        assertIsHeldWithoutState(held);
+    }
+
+    @Test
+    void oneThatWasFreedBuildsNothingIfItBeginsAgain() {
+        long held = holdAndWrite();
+        orders = 0;
+
+        beginAgain(held);
+
+        assertIsHeldWithoutState(held);
+        assertThat(rehearsal.await(cluster.operator.cancel(held)).phase()).isEqualTo(Phase.ROLLED_BACK);
+    }
+
+    private void assertIsHeldWithoutState(long held) {
+        Journal journal = cluster.state().journal();
+        MigrationReport report = journal.running(held).orElseThrow().report(0);
+        assertThat(report.phase()).isEqualTo(Phase.HELD);
+        assertThat(report.detail()).contains("--max-disk", "shunt promote");
+        assertThat(journal.dataflow()).isEqualTo(journal.live().dataflow());
+    }
+
+    private void beginAgain(long held) {
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.Requeue(held, "it changes too many of its rows", 0)));
+        rehearsal.world.runFor(ofSeconds(20));
     }
 
     /** A catch-up leaves the old rows, their retractions and the new rows on disk, until they are merged. */
@@ -137,10 +185,14 @@ class GrowingHoldTest implements Observer {
 
     private long holdAndWrite() {
         long held = hold();
+        writeManyOrders();
+        return held;
+    }
+
+    private void writeManyOrders() {
         rehearsal.await(rehearsal.write(IntStream.range(1_000, 3_000)
                 .mapToObj(id -> new Put("orders", id, List.of(1, 5, 1), 1))
                 .toList()));
         rehearsal.world.runFor(ofSeconds(20));
-        return held;
     }
 }

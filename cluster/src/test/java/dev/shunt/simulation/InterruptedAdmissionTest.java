@@ -5,10 +5,15 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.MigrationApi.ApplyReply;
+import dev.shunt.admin.Problem;
 import dev.shunt.change.Budget;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.estimate.sample.KeyScan;
+import dev.shunt.simulation.world.NodeProcess;
+import dev.shunt.simulation.world.Observer;
 import dev.shunt.topology.NodeId;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -67,6 +72,25 @@ class InterruptedAdmissionTest {
         assertThat(rehearsal.await(offerWithin(1)).problem()).isPresent();
 
         assertThat(counts).hasPositiveValue().hasValue(ofTheFirst);
+    }
+
+    @Test
+    void aLimitOnDiskIsNotLeftToSamplesIfACountIsTooCostly() {
+        cluster.traffic.stop();
+        rehearsal.enlargeSamples(_ -> true, 100);
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof KeyScan) {
+                    reply.obtrudeException(new SqlException(SqlState.LIMIT_EXCEEDED, "it takes too long"));
+                }
+            }
+        });
+
+        assertThat(rehearsal.await(offerWithin(1L << 40)).problem()).hasValueSatisfying(problem -> {
+            assertThat(problem.kind()).isEqualTo(Problem.Kind.REFUSED);
+            assertThat(problem.message()).contains("cannot be bounded");
+        });
     }
 
     private CompletableFuture<ApplyReply> offerWithin(long diskBytes) {

@@ -10,6 +10,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
@@ -91,7 +92,11 @@ class OverrunTest {
     void aWindowMustHoldThePatchAndTheBuildThatMayFollowIt() {
         start(Setup.steady());
         stopTraffic();
-        double alone = rehearsal.await(cluster.operator.begin(Change.FORK.target())).orElseThrow().estimate().upperSeconds();
+        double alone = rehearsal
+                .await(cluster.operator.begin(Change.FORK.target()))
+                .orElseThrow()
+                .estimate()
+                .upperSeconds();
         start(Setup.steady());
         stopTraffic();
 
@@ -124,7 +129,7 @@ class OverrunTest {
 
     @Test
     @ExpectedToFail(
-            value = "An admitted change is rolled back if one row is too much for a node",
+            value = "An admitted change is rolled back if one row needs more memory than a node has",
             withExceptions = BrokenPromise.class)
     void anAdmittedChangeIsNotAbandonedForOneRow() {
         start(Setup.steady());
@@ -138,6 +143,22 @@ class OverrunTest {
         MigrationReport ended = rehearsal.await(cluster.operator.follow(begun));
 
         promised(() -> assertThat(ended.phase()).as(ended.detail()).isNotEqualTo(Phase.ROLLED_BACK));
+    }
+
+    @Test
+    void itsRowsAreHeldToNoTime() {
+        start(Setup.steady());
+        var budget = Budget.UNLIMITED.withShare(1e-4);
+        stopTraffic();
+        rehearsal.await(cluster.operator.begin(
+                Change.GREEN.target(), new PlanOptions(false, false, true, Optional.of(budget))));
+        world.runUntil(
+                "its scans",
+                Calm.PATIENCE,
+                () -> !running.builds().scans().rowsByMigration().isEmpty());
+
+        ScanGrant scans = running.builds().scans();
+        assertThat(scans.patient()).contains(scans.rowsByMigration().keySet());
     }
 
     @Test

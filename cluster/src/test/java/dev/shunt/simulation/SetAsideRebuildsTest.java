@@ -196,9 +196,6 @@ class SetAsideRebuildsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A migration that has to begin again several times passes its window",
-            withExceptions = BrokenPromise.class)
     void oneThatBeginsAgainEndsWithinItsWindow() {
         var budget = new Budget(Optional.of(50_000L), Optional.empty(), Optional.empty(), Optional.of(3e-4));
         long id = begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget);

@@ -220,14 +220,19 @@ public final class CostModel {
      * cost no more than that did, so it is counted on top of the present load only if it is clearly costlier.
      */
     private double leastLoadAfter(double leastUpkeep) {
-        Observations.Traffic traffic = observed.traffic();
-        double forRows = 1 - SECONDS_OF_AN_EMPTY_EPOCH / Math.max(SECONDS_OF_AN_EMPTY_EPOCH, traffic.epochSeconds());
-        double onTop = traffic.load() * Math.min(forRows, MOST_LOAD_THAT_STAYS) + leastUpkeep;
-if (onTop <= 1 || leastUpkeep <= CLEARLY_COSTLIER * freedUpkeep.leastSteps() / shards / bestStepsPerSecond()) {
+        double onTop = leastLoadNow() + leastUpkeep;
+        if (onTop <= 1 || leastUpkeep <= CLEARLY_COSTLIER * freedUpkeep.leastSteps() / shards / bestStepsPerSecond()) {
             return leastUpkeep;
         }
         double freed = freedUpkeep.steps() / shards / bestStepsPerSecond();
         return leastUpkeep > CLEARLY_COSTLIER * freed ? onTop - freed : leastUpkeep;
+    }
+
+    /** What the present writes would take if epochs grew as long as they may. */
+    private double leastLoadNow() {
+        Observations.Traffic traffic = observed.traffic();
+        double forRows = 1 - SECONDS_OF_AN_EMPTY_EPOCH / Math.max(SECONDS_OF_AN_EMPTY_EPOCH, traffic.epochSeconds());
+        return traffic.load() * Math.min(forRows, MOST_LOAD_THAT_STAYS);
     }
 
     private double loadThatIsKept() {
@@ -254,13 +259,15 @@ if (onTop <= 1 || leastUpkeep <= CLEARLY_COSTLIER * freedUpkeep.leastSteps() / s
         return Math.min(secondsFor(Steps.ofChanges(rows)), observed.traffic().load());
     }
 
-    /** For refusals that nobody asked for, which must not rest on a bad day, or on a guess that the cluster outruns. */
+    /**
+     * For refusals that nobody asked for, which must not rest on a bad day, or on a guess that the cluster outruns. Epochs that are long
+     * already have little more to gain, and new state is no cheaper in them than the present state would be.
+     */
     private double bestStepsPerSecond() {
-        double written = observed.traffic().allRowsPerSecond();
-        double shown = Steps.ofChanges(written)
-                / shards
-                / Math.max(LEAST_SHARE, observed.traffic().load());
-        return 2 * Math.max(shown, Math.max(speed.stepsPerSecond(), Speed.FIRST_GUESS.stepsPerSecond()));
+        double leastLoad = Math.max(
+                leastLoadNow(), Math.max(LEAST_SHARE, observed.traffic().load()) / 2);
+        double shown = Steps.ofChanges(observed.traffic().allRowsPerSecond()) / shards / leastLoad;
+        return Math.max(shown, 2 * Math.max(speed.stepsPerSecond(), Speed.FIRST_GUESS.stepsPerSecond()));
     }
 
     private double secondsFor(double steps) {

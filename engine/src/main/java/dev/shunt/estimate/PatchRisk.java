@@ -18,7 +18,8 @@ public final class PatchRisk {
                 .anyMatch(store -> (store instanceof Store.Ranking && isFork(store))
                         || (store instanceof Store.Derived derived
                                 && derived.inputs().stream()
-                                        .anyMatch(input -> joinsAFork(input.flow().source(), transition))));
+                                        .anyMatch(
+                                                input -> joinsAFork(input.flow().source(), transition))));
     }
 
     /**

@@ -26,6 +26,10 @@ public record Budget(
         this(windowMillis, diskBytes, memoryBytes, cpuShare, Optional.empty());
     }
 
+    public static Budget ofDisk(long bytes) {
+        return new Budget(Optional.empty(), Optional.of(bytes), Optional.empty(), Optional.empty());
+    }
+
     public boolean isUnlimited() {
         return !limitsTimeOrSize() && cpuShare.isEmpty();
     }

@@ -26,7 +26,8 @@ public record Estimate(
     public static final Estimate OF_NOTHING = new Estimate(0, 0, 0, 0, 0, 0, Upkeep.NONE, Basis.NONE, List.of());
 
     public Estimate withBounds(double mostSeconds, long mostDiskBytes, long mostMemoryBytes) {
-        return new Estimate(seconds, mostSeconds, rowsRead, rowsWritten, mostDiskBytes, mostMemoryBytes, upkeep, basis, tables);
+        return new Estimate(
+                seconds, mostSeconds, rowsRead, rowsWritten, mostDiskBytes, mostMemoryBytes, upkeep, basis, tables);
     }
 
     /**

@@ -44,6 +44,11 @@ public record PlanOptions(
         this(fullRefresh, allowRebuild, allowDataLoss, budget, 0);
     }
 
+    public PlanOptions within(Budget other) {
+        return new PlanOptions(
+                fullRefresh, allowRebuild, allowDataLoss, Optional.of(other), retainMillis, hold, rebuilt);
+    }
+
     public PlanOptions holding(boolean wanted) {
         return new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, wanted, rebuilt);
     }

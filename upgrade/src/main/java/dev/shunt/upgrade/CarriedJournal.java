@@ -122,6 +122,7 @@ final class CarriedJournal {
                 CommitPoint.START,
                 0,
                 Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
         return new QueuedMigration(
                 migration.id(),

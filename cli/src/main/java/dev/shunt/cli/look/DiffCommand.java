@@ -71,7 +71,7 @@ public final class DiffCommand implements Callable<Integer> {
 
     private int refuseUnready(long held) {
         return refuse("Migration " + held
-                + " is being built or is catching up, and cannot be compared yet. See shunt status.");
+                + " is being built, is catching up or has been freed, and cannot be compared yet. See shunt status.");
     }
 
     /** The schema "held" has all that are held. They do not overlap, so each name is changed by at most one. */

@@ -5,15 +5,19 @@ import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.program.BackfillId;
+import dev.shunt.ledger.RunningMigration;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /**
  * Follows the backfills of one dataflow. The engines know which may start when; this only tells each epoch what all of them
@@ -33,6 +37,7 @@ final class BuildDriver {
     private final BuildPace pace;
     private final Map<NodeId, BuildStatus> statuses = new TreeMap<>();
     private final Set<NodeId> watched = new HashSet<>();
+    private final Map<Long, Optional<Integer>> firstFills = new TreeMap<>();
     private BuildStatus agreed = BuildStatus.UNKNOWN;
     private BuildOrder lastOrder = BuildOrder.NONE;
     private long epochs;
@@ -80,7 +85,7 @@ final class BuildDriver {
 
     /** For an epoch that starts now, with or without writes. */
     BuildOrder order() {
-        return new BuildOrder(agreed, pace.grantScans(term.loop().now()), true, dueRanges());
+        return new BuildOrder(agreed, grantScans(), true, dueRanges());
     }
 
     /** Whether the last epoch saved a range or attached a backfill, which only a checkpoint makes safe. */
@@ -137,7 +142,7 @@ final class BuildDriver {
         granting = true;
         term.loop().schedule(GRANT_INTERVAL, () -> {
             if (!term.hasEnded()) {
-                ScanGrant scans = pace.grantScans(term.loop().now());
+                ScanGrant scans = grantScans();
                 workers.order(
                         ToWorker.GRANT_SCANS,
                         (_, fence) -> new ToWorker.GrantScans(
@@ -145,6 +150,28 @@ final class BuildDriver {
                         _ -> granting = false);
             }
         });
+    }
+
+    private ScanGrant grantScans() {
+        firstFillsOf(running -> running.migration().mustHurryAt(term.loop().wallMillis()))
+                .forEach(pace::free);
+        ScanGrant scans = pace.grantScans(term.loop().now());
+        return term.shape().featureLevel() >= 5
+                ? scans.patientWith(firstFillsOf(RunningMigration::canBeRequeued))
+                : scans;
+    }
+
+    /** That is how a {@link ScanGrant} names migrations. */
+    private Set<Integer> firstFillsOf(Predicate<RunningMigration> which) {
+        return term.state().journal().filling().stream()
+                .filter(which)
+                .flatMap(running -> firstFills
+                        .computeIfAbsent(
+                                running.migration().id(),
+                                _ -> running.plan().transition().fills().stream()
+                                        .min(Integer::compare))
+                        .stream())
+                .collect(Collectors.toCollection(TreeSet::new));
     }
 
     private void agree() {

@@ -26,6 +26,11 @@ final class BuildPace {
         migrations.keySet().forEach(migration -> grantedAt.put(migration, seconds(now)));
     }
 
+    /** The migration is held back no more. */
+    void free(int migration) {
+        migrations.replace(migration, Pacing.FREE);
+    }
+
     /** Whether some scans stop unless they are granted more rows often. */
     boolean holdsScansBack() {
         return mostRows < Integer.MAX_VALUE

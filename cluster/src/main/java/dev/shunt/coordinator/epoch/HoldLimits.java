@@ -1,9 +1,9 @@
 package dev.shunt.coordinator.epoch;
 
-import dev.shunt.change.Budget;
 import dev.shunt.change.Phase;
 import dev.shunt.change.Units;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.ledger.HoldLimit;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
@@ -29,7 +29,7 @@ final class HoldLimits {
     }
 
     /**
-     * Rolls back those that have nearly reached their limit on some node. One that has fallen behind is built again instead, as a catch-up
+     * Frees those that have nearly reached their limit on some node. One that has fallen behind is built again instead, as a catch-up
      * keeps both the old rows and their retractions.
      */
     static void enforce(LeaderTerm term, CatchUps catchUps, ToWorker.Saved saved) {
@@ -39,22 +39,28 @@ final class HoldLimits {
                     most(running.progress().diskBytesByNode()),
                     most(saved.bytesByNode(id)),
                     most(saved.keptBytesByNode(id)));
-            running.migration()
-                    .options()
-                    .budget()
-                    .flatMap(Budget::diskBytes)
-                    .filter(limit -> running.phase() == Phase.HELD && bytes > MOST_OF_THE_LIMIT * limit)
-                    .<Step>map(limit -> running.isHeldButBehind() || catchUps.hasFallenBehind(running)
+            running.holdLimit()
+                    .map(HoldLimit::diskBytes)
+                    .filter(limit ->
+                            running.phase() == Phase.HELD && !running.isFreed() && bytes > MOST_OF_THE_LIMIT * limit)
+                    .map(limit -> running.isHeldButBehind() || catchUps.hasFallenBehind(running)
                             ? new Step.Requeue(id, AFTER_A_CATCH_UP, term.loop().wallMillis())
-                            : new Step.RollBack(
-                                    id, outgrown(bytes, limit), term.loop().wallMillis()))
+                            : outgrown(term, id, bytes, limit))
                     .ifPresent(step -> term.afterwards(term.append(step), () -> {}));
         }
     }
 
-    private static String outgrown(long bytes, long limit) {
-        return "it came to need %s of disk while it was held, with the copy that a merge makes, and --max-disk is %s. Apply it again with a larger limit"
-                .formatted(Units.size(bytes), Units.size(limit));
+    private static Step outgrown(LeaderTerm term, long id, long bytes, long limit) {
+        String reason =
+                "it came to need %s of disk while it was held, with the copy that a merge makes, and --max-disk is %s."
+                        .formatted(Units.size(bytes), Units.size(limit));
+        return term.shape().featureLevel() >= 5
+                ? new Step.FreeHold(
+                        id, reason + " So its rows were freed, and cannot be read. shunt promote builds them again")
+                : new Step.RollBack(
+                        id,
+                        reason + " Apply it again with a larger limit",
+                        term.loop().wallMillis());
     }
 
     private static long most(Map<NodeId, Long> bytes) {

@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.estimate.PatchRisk;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
 import dev.shunt.algebra.SourceFile;
@@ -21,6 +20,7 @@ import dev.shunt.estimate.CostModel;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
 import dev.shunt.estimate.Observations;
+import dev.shunt.estimate.PatchRisk;
 import dev.shunt.estimate.Remedies;
 import dev.shunt.estimate.RetainedState;
 import dev.shunt.estimate.Scope;
@@ -119,7 +119,9 @@ public final class Admissions {
             List<Judge.Objection> objections,
             List<String> remedies,
             double secondsLostToPatches,
-            List<KeyScan> scansWanted, boolean hasWideMargin, long freeDiskBytes) {
+            List<KeyScan> scansWanted,
+            boolean hasWideMargin,
+            long freeDiskBytes) {
         Ruling whateverTheTraffic() {
             return new Ruling(
                     forecast,
@@ -128,19 +130,29 @@ public final class Admissions {
                             .toList(),
                     remedies,
                     secondsLostToPatches,
-                    scansWanted, hasWideMargin, freeDiskBytes);
+                    scansWanted,
+                    hasWideMargin,
+                    freeDiskBytes);
         }
 
         /** Whatever gets the second copy admitted is a remedy, as that is taken if only it fits. */
         Ruling fallingBackOn(Ruling copying, Budget budget) {
             Forecast worst = PatchRisk.covering(forecast, copying.forecast);
-            return new Ruling(worst, Judge.objections(worst, budget, freeDiskBytes), copying.remedies, secondsLostToPatches, scansWanted, hasWideMargin, freeDiskBytes);
+            return new Ruling(
+                    worst,
+                    Judge.objections(worst, budget, freeDiskBytes),
+                    copying.remedies,
+                    secondsLostToPatches,
+                    scansWanted,
+                    hasWideMargin,
+                    freeDiskBytes);
         }
 
         /** For a change that has been admitted: only a disk that does fill ends it. Room that is not there is not reserved. */
         Ruling whateverTheEstimate() {
             Forecast kept = whateverTheTraffic().objections.isEmpty() ? forecast : forecast.reservingNothing();
-            return new Ruling(kept, List.of(), List.of(), secondsLostToPatches, scansWanted, hasWideMargin, freeDiskBytes);
+            return new Ruling(
+                    kept, List.of(), List.of(), secondsLostToPatches, scansWanted, hasWideMargin, freeDiskBytes);
         }
     }
 
@@ -285,7 +297,11 @@ public final class Admissions {
                     if (failure == null || !Faults.mayPass(Futures.cause(failure))) {
                         keys.forget();
                     }
-                });
+                })
+                .exceptionallyCompose(failure -> Futures.cause(failure) instanceof SqlException unbounded
+                                && unbounded.state() == SqlState.LIMIT_EXCEEDED
+                        ? CompletableFuture.completedFuture(refused(Problem.Kind.REFUSED, unbounded.getMessage()))
+                        : CompletableFuture.failedFuture(failure));
     }
 
     private CompletableFuture<Admission> plan(
@@ -443,17 +459,25 @@ public final class Admissions {
                         && !beginsAgain(journal, request)
                         && patch.rebuild().isEmpty()
                         && PatchRisk.isIn(patch.transition()))
-                .flatMap(_ -> withoutPatches(journal, patch, patch.next().sources(), request.options().hold()));
+                .flatMap(_ -> withoutPatches(
+                        journal,
+                        patch,
+                        patch.next().sources(),
+                        request.options().hold()));
         if (fallback.isEmpty()) {
             return conclude(journal, request, planned, patching, keys);
         }
-        Plan bulk = fallback.get().withObstacle(Set.of(ChangeClass.GREEN), "its budget has no room to try a patch first");
-        return rule(candidate(journal, bulk, budget, keys), Look.CLOSE, Duration.ZERO).thenCompose(copying -> {
-            Ruling worst = patching.fallingBackOn(copying, budget);
-            return !worst.objections.isEmpty() && copying.objections.isEmpty() && saferThan(bulk, journal, request).isEmpty()
-                    ? conclude(journal, request, planned.carriedOutBy(bulk, journal.live()), copying, keys)
-                    : conclude(journal, request, planned, worst, keys);
-        });
+        Plan bulk =
+                fallback.get().withObstacle(Set.of(ChangeClass.GREEN), "its budget has no room to try a patch first");
+        return rule(candidate(journal, bulk, budget, keys), Look.CLOSE, Duration.ZERO)
+                .thenCompose(copying -> {
+                    Ruling worst = patching.fallingBackOn(copying, budget);
+                    return !worst.objections.isEmpty()
+                                    && copying.objections.isEmpty()
+                                    && saferThan(bulk, journal, request).isEmpty()
+                            ? conclude(journal, request, planned.carriedOutBy(bulk, journal.live()), copying, keys)
+                            : conclude(journal, request, planned, worst, keys);
+                });
     }
 
     private CompletableFuture<Admission> conclude(
@@ -495,15 +519,22 @@ public final class Admissions {
         Migration old = running.migration();
         var request = new PlanRequest(List.of(), optionsInBulk(old.plan(), old.hold()));
         return CompletableFuture.supplyAsync(
-                        () -> withoutPatches(journal, old.plan(), journal.versionAfter(running).sources(), old.hold())
-                                .map(plan -> plan.withObstacle(Set.of(ChangeClass.GREEN), "its patch was too much for an epoch"))
-                                .filter(plan -> saferThan(plan, journal, request).isEmpty()),
+                        () -> withoutPatches(
+                                        journal,
+                                        old.plan(),
+                                        journal.versionAfter(running).sources(),
+                                        old.hold())
+                                .map(plan -> plan.withObstacle(
+                                        Set.of(ChangeClass.GREEN), "its patch was too much for an epoch"))
+                                .filter(plan ->
+                                        saferThan(plan, journal, request).isEmpty()),
                         background)
                 .thenCompose(bulk -> bulk.map(plan -> glance(journal, plan)
                                 .thenApply(ruling -> Optional.of(old.carriedOutBy(
                                         PlannedChange.listing(
                                                 old.declarationEdits(),
-                                                fills.withFills(plan, journal.live().catalog())),
+                                                fills.withFills(
+                                                        plan, journal.live().catalog())),
                                         PlannedChange.claimOf(plan, journal.live(), old.edits(), old.declarationEdits())
                                                 .footprint(),
                                         ruling.whateverTheEstimate().forecast))))
@@ -518,7 +549,8 @@ public final class Admissions {
     }
 
     private static PlanOptions optionsInBulk(Plan patch, boolean hold) {
-        return new PlanOptions(false, false, true, Optional.empty(), patch.next().retainMillis(), hold);
+        return new PlanOptions(
+                false, false, true, Optional.empty(), patch.next().retainMillis(), hold);
     }
 
     private Plan plan(Journal journal, List<SourceFile> sources, PlanOptions options) {
@@ -620,7 +652,8 @@ public final class Admissions {
             return CompletableFuture.completedFuture(ruling);
         }
         return CompletableFuture.completedFuture(ruling.scansWanted)
-                .thenComposeAsync(scans -> candidate.keys.count(scans, survey.observations(), candidate.budget), term.loop())
+                .thenComposeAsync(
+                        scans -> candidate.keys.count(scans, survey.observations(), candidate.budget), term.loop())
                 .thenComposeAsync(
                         counted -> counted.complete() || candidate.budget.isUnlimited()
                                 ? ruleOn(counted, candidate, look, deadline)
@@ -637,7 +670,14 @@ public final class Admissions {
                 throw failure;
             }
             LOG.warn("could not estimate a migration", failure);
-            return new Ruling(Forecast.blind(candidate.speed), List.of(), List.of(), 0, List.of(), false, observed.freeDiskBytes());
+            return new Ruling(
+                    Forecast.blind(candidate.speed),
+                    List.of(),
+                    List.of(),
+                    0,
+                    List.of(),
+                    false,
+                    observed.freeDiskBytes());
         }
     }
 
@@ -656,7 +696,8 @@ public final class Admissions {
                 model.scansWanted(),
                 model.scansWanted().isEmpty()
                         && WIDE_MARGIN * forecast.peakBytes() < observed.freeDiskBytes()
-                        && WIDE_MARGIN * forecast.leastUpkeepShare() < 1, observed.freeDiskBytes());
+                        && WIDE_MARGIN * forecast.leastUpkeepShare() < 1,
+                observed.freeDiskBytes());
     }
 
     static Budget budgetOf(PlanRequest request) {

@@ -1,6 +1,5 @@
 package dev.shunt.coordinator.migration;
 
-import java.util.concurrent.CompletionException;
 import dev.shunt.change.Budget;
 import dev.shunt.coordinator.migration.Surveyor.Survey;
 import dev.shunt.coordinator.term.LeaderTerm;
@@ -20,6 +19,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -46,9 +46,11 @@ final class KeyCounter {
             return CompletableFuture.completedFuture(new Survey(soFar, true));
         }
         KeyScan scan = scans.getFirst();
-        return (term.shape().featureLevel() >= 5 ? recallOrScan(scan) : scan(scan)).exceptionally(failure -> uncounted(Futures.cause(failure), budget))
+        return (term.shape().featureLevel() >= 5 ? recallOrScan(scan) : scan(scan))
+                .exceptionally(failure -> uncounted(Futures.cause(failure), budget))
                 .thenComposeAsync(
-                        keys -> keys.map(all -> count(scans.subList(1, scans.size()), soFar.with(Map.of(scan, all)), budget))
+                        keys -> keys.map(all ->
+                                        count(scans.subList(1, scans.size()), soFar.with(Map.of(scan, all)), budget))
                                 .orElseGet(() -> CompletableFuture.completedFuture(new Survey(soFar, false))),
                         term.loop());
     }

@@ -92,6 +92,13 @@ public final class Migrations {
     /** The step is the same swap as any other, so it is void if the migration was cancelled or promoted meanwhile. */
     public CompletableFuture<ApplyReply> promote(MigrationApi.Promote request) {
         long migration = request.migration();
+        if (term.state()
+                .journal()
+                .running(migration)
+                .filter(RunningMigration::isFreed)
+                .isPresent()) {
+            return refill(request);
+        }
         Optional<Migration> held = term.state()
                 .journal()
                 .running(migration)
@@ -148,6 +155,16 @@ public final class Migrations {
                 .orElseGet(() -> swaps.append(swap(migration, merge))
                         .thenComposeAsync(_ -> watch(migration), term.loop())
                         .thenApply(ApplyReply::of));
+    }
+
+    /** The client asks until the migration has ended, and so promotes it once it is held again. */
+    private CompletableFuture<ApplyReply> refill(MigrationApi.Promote request) {
+        if (!request.after().map(fence::admits).orElse(true)) {
+            return CompletableFuture.completedFuture(fence.askAgain());
+        }
+        return term.append(new Step.RefillHold(request.migration(), term.loop().wallMillis()))
+                .thenComposeAsync(_ -> watch(request.migration()), term.loop())
+                .thenApply(ApplyReply::of);
     }
 
     private CompletableFuture<ApplyReply> promoteOnceCaughtUp(MigrationApi.Promote request) {

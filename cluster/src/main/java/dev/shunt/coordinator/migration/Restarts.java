@@ -19,7 +19,7 @@ import java.util.Set;
 
 /** Says when, and at what pace, the migrations that were put back in the queue begin again. */
 final class Restarts {
-    /** Each restart costs all shards a replay, so one that keeps meeting heavy writes tries ever more seldom. */
+    /** Each restart costs all shards a replay, so one that keeps meeting heavy writes tries ever more seldom, unless it has a window to keep. */
     private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
 
     private static final int MOST_DOUBLINGS = 6;
@@ -50,14 +50,27 @@ final class Restarts {
         return pausing;
     }
 
-    /** It keeps its share of the cluster, unless readers wait for it: the cluster builds views that are set aside at full pace. */
+    /** It keeps its share of the cluster, unless its window has no time to spare, or readers wait for views that are set aside. */
     Admission.Admitted paced(QueuedMigration entry, Admission.Admitted admitted) {
         if (entry.restart().isEmpty()
+                || mustHurry(entry.restart().get(), admitted)
                 || !Collections.disjoint(admitted.planned().claim().footprint().changed(), viewsCatchingUp())) {
             return admitted;
         }
         var pacing = new Pacing(entry.restart().get().allowedRowsPerSecond());
         return new Admission.Admitted(admitted.planned(), admitted.forecast().with(pacing));
+    }
+
+    private boolean mustHurry(Restart restart, Admission.Admitted admitted) {
+        return isInItsWindow(restart)
+                && restart.windowLeft(
+                                term.loop().wallMillis(),
+                                admitted.forecast().estimate().upperSeconds())
+                        .isEmpty();
+    }
+
+    private boolean isInItsWindow(Restart restart) {
+        return restart.windowLeft(term.loop().wallMillis(), 0).isPresent();
     }
 
     private boolean isDue(QueuedMigration entry, Restart restart) {
@@ -67,7 +80,8 @@ final class Restarts {
                     restart, last == null ? 0 : last.earlier + 1, term.loop().now());
             latest.put(entry.id(), last);
         }
-        Duration pause = FIRST_PAUSE.multipliedBy(1L << Math.min(last.earlier, MOST_DOUBLINGS));
+        int doublings = isInItsWindow(restart) ? 0 : Math.min(last.earlier, MOST_DOUBLINGS);
+        Duration pause = FIRST_PAUSE.multipliedBy(1L << doublings);
         return term.loop().since(last.noticedAt).compareTo(pause) >= 0
                 && !semantics.holdsBack(restart)
                 && restart.canBeginAt(term.ledger().frontierFor(entry.claim().footprint()))

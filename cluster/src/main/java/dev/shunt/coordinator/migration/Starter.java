@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.change.Budget;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.StepFailedException;
 import dev.shunt.estimate.Forecast;
@@ -8,6 +9,7 @@ import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.QueuedMigration;
+import dev.shunt.ledger.Restart;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
 import dev.shunt.log.ReplicatedLog;
@@ -97,6 +99,7 @@ public final class Starter {
             long nowMillis) {
         PlannedChange planned = admitted.planned();
         Forecast forecast = admitted.forecast();
+        Optional<Restart> restart = journal.queue().find(id).flatMap(QueuedMigration::restart);
         var migration = new Migration(
                 id,
                 submission,
@@ -110,13 +113,12 @@ public final class Starter {
                 Admissions.budgetOf(request)
                         .windowMillis()
                         .map(window -> window - (long) (1000 * forecast.secondsBack()))
-                        .or(() -> journal.queue()
-                                .find(id)
-                                .flatMap(QueuedMigration::restart)
-                                .flatMap(restart -> restart.windowLeft(
-                                        nowMillis, forecast.estimate().upperSeconds()))),
+                        .or(() -> restart.flatMap(again ->
+                                again.windowLeft(nowMillis, forecast.estimate().upperSeconds()))),
                 nowMillis,
-                request.options(),
+                restart.flatMap(Restart::holdLimit)
+                        .map(limit -> request.options().within(Budget.ofDisk(limit.diskBytes())))
+                        .orElseGet(request::options),
                 Optional.of(planned.unrehearsed()).filter(views -> !views.isEmpty()),
                 planned.awaitsRehearsal(),
                 Optional.of(planned.declarations()).filter(edits -> !edits.isEmpty()));

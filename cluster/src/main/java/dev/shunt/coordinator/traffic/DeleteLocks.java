@@ -98,7 +98,8 @@ public final class DeleteLocks {
                 || (!term.ledger().hasLargeLoad()
                         && writes.waitsForAMigration(
                                 request.load(),
-                                request.bounds().stream().map(KeyBounds::table).toList()))) {
+                                request.bounds().stream().map(KeyBounds::table).toList(),
+                                request.rowsOfLastRun()))) {
             return CompletableFuture.completedFuture(false);
         }
         var holder = new WritePart.Id(NO_GATEWAY, request.load());

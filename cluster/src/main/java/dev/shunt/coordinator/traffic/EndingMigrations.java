@@ -36,20 +36,25 @@ final class EndingMigrations {
         this.generations = generations;
     }
 
-    /** Whether a statement must wait of which nothing is known but that it is large. */
-    boolean holdBack(long load, Collection<StoreId> tables) {
-        return holdBack(load, tables, UNTIMED_LOAD);
+    /** Whether a large statement must wait, before its load has come. */
+    boolean holdBack(long load, Collection<StoreId> tables, Optional<Long> rows) {
+        return holdBack(
+                load,
+                tables,
+                rows.filter(count -> count > term.limits().largeLoadRows())
+                        .map(this::untimed)
+                        .orElse(UNTIMED_LOAD));
     }
 
     /** {@code timed} is how long the load is thought to take. Most that are large only because that is not known are over in a moment. */
     boolean holdBack(LoadManifest load, Optional<Duration> timed) {
         long largeRows = term.limits().largeLoadRows();
         return (timed.isPresent() || load.rows() >= largeRows)
-                && holdBack(
-                        load.load(),
-                        load.keys().tables(),
-                        timed.orElseGet(
-                                () -> UNTIMED_LOAD.multipliedBy(load.rows()).dividedBy(largeRows)));
+                && holdBack(load.load(), load.keys().tables(), timed.orElseGet(() -> untimed(load.rows())));
+    }
+
+    private Duration untimed(long rows) {
+        return UNTIMED_LOAD.multipliedBy(rows).dividedBy(term.limits().largeLoadRows());
     }
 
     private boolean holdBack(long load, Collection<StoreId> tables, Duration takes) {

@@ -146,7 +146,7 @@ public final class WriteIntake {
                 || pause.isPresent()
                 || term.ledger().hasLargeLoad()
                 || lockedKeys.owesATurn()
-                || waitsForAMigration(request.pauseFor().get(), request.after().keySet())) {
+                || waitsForAMigration(request.pauseFor().get(), request.after().keySet(), request.rows())) {
             return CompletableFuture.completedFuture(term.ledger().writesAfter(request.after(), false));
         }
         var answer = new CompletableFuture<ToCoordinator.RecentWrites>();
@@ -172,9 +172,9 @@ public final class WriteIntake {
         return lockedKeys;
     }
 
-    /** For a load of which nothing is known but that it is large. */
-    boolean waitsForAMigration(long load, Collection<StoreId> tables) {
-        return endings.holdBack(load, tables);
+    /** For a large statement whose load has not come yet. */
+    boolean waitsForAMigration(long load, Collection<StoreId> tables, Optional<Long> rows) {
+        return endings.holdBack(load, tables, rows);
     }
 
     public void review() {

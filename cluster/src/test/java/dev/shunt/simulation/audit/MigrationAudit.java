@@ -308,6 +308,11 @@ public final class MigrationAudit implements Observer {
                 restarting.put(step.migration(), Long.MIN_VALUE);
                 anySetAside |= rebuilds.remove(step.migration());
             }
+            case Step.RefillHold step -> {
+                world.check(!awaitingPromotion.contains(step.migration()), "%s without cause", step);
+                begun.remove(step.migration());
+                restarting.put(step.migration(), Long.MIN_VALUE);
+            }
             case Step.FallBehind step -> {
                 world.count("migration: falls behind");
                 world.check(expectedCauses.contains(SetAside.Cause.HEAVY_WRITE), "%s without cause", step);

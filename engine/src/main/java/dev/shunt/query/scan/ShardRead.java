@@ -68,7 +68,7 @@ public final class ShardRead implements RowCursor {
         snapshot.unreadyHoldOf(name).ifPresent(migration -> {
             throw new SqlException(
                     SqlState.NOT_IN_PREREQUISITE_STATE,
-                    "\"%s\" cannot be read while migration %d is being built or is catching up; see shunt status"
+                    "\"%s\" cannot be read while migration %d is being built, is catching up or has been freed; see shunt status"
                             .formatted(name, migration));
         });
         Optional<Freeze> freeze = snapshot.freezeOf(name);

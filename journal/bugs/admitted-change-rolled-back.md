@@ -1,0 +1,31 @@
+# An admitted change was rolled back for its disk, or for one costly row (W2, W3)
+
+**Found by** an independent reading of the manual against the brief (model-run).
+
+**How it showed.** Writes took a hold to nine tenths of `--max-disk`, and it was rolled back. So was any change in whose backfill one row took 20 s, or a third of the heap.
+
+**Cause.** Both guards knew only one way out.
+
+## The hold
+Writers may add any number of rows while it is held. So it cannot be fresh, within its limit and never abandoned, beside ingest that never stops.
+
+| Give up | Verdict |
+|---|---|
+| The migration | The bug |
+| The limit | A weaker promise |
+| Freshness, by standing still as after a heavy write | It keeps a snapshot of its sources, which over weeks pins a whole copy of them |
+| Freshness, by freeing its rows | Chosen. It takes no disk, and keeps its number and its place before the changes that overlap it |
+
+`promote` builds it again and swaps it in. On the way we found that a hold which began again, for any reason, lost its limit. It now keeps it, and one that was freed builds nothing then.
+
+**Cost.** It cannot be read or compared once it is freed, and its promotion takes a whole build. Two new steps at feature level 5; below that it is still rolled back.
+
+## The row
+A change that a person can cancel now has no limit on a row's time. The cluster's own rebuild keeps it, as it would otherwise call a view catching up for ever.
+
+**Cost.** A row of hours keeps a background thread for hours, or until `shunt cancel`.
+
+**What is left.** A row that needs more memory than a node has cannot be computed in any class, and only computing every row would show it beforehand. Going live with a view that fails
+would be worse than the rollback. `OverrunTest.anAdmittedChangeIsNotAbandonedForOneRow` stays marked.
+
+**Tests.** `GrowingHoldTest`, `AdmissionIT.aHeldVersionThatOutgrowsItsDiskIsFreedUntilItIsPromoted`, which used to demand the rollback, `NodeLimitTest.oneOfAnAdmittedChangeTakesItsTime` and `OverrunTest.itsRowsAreHeldToNoTime`.
