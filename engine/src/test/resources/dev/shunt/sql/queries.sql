@@ -232,3 +232,6 @@ SELECT a, sum((SELECT max(10 / id) FROM u)) FILTER (WHERE f), CASE WHEN count(*)
 SELECT coalesce((SELECT 9 / id FROM u WHERE id = t.a + 2), (SELECT 8 / id FROM u WHERE id = t.a + 1), (SELECT 7 / id FROM u WHERE id = t.id)) FROM t
 SELECT id, (SELECT sum(CASE WHEN u.id > t.id THEN (SELECT max(10 / id) FROM u) END) FROM u WHERE u.a = t.a) FROM t
 SELECT ((ARRAY[a, 2, 3])[2:])[1], ((ARRAY['[7]'::jsonb])[1])[0], ('[[7]]'::jsonb)[0][0] AS j FROM t
+-- A filter that tells 1 from 1.0 stays above a set operation
+SELECT * FROM (SELECT id::numeric AS v FROM t EXCEPT SELECT round(id, 1) FROM t WHERE id > 1) q WHERE v::text NOT LIKE '%.0'
+SELECT * FROM (SELECT INTERVAL '1 day' AS v FROM t EXCEPT SELECT INTERVAL '24 hours' FROM t) q WHERE extract(day FROM v) = 1

@@ -83,7 +83,7 @@ public final class PushDownFilters {
     private static Relation intoAggregate(Aggregate aggregate, List<Expression> predicates) {
         List<Expression> keys = aggregate.keys();
         // A global aggregate has its row even when no input passes, so not even a constant may sink below it.
-        List<Expression> onKeys = keys.isEmpty() ? List.of() : takeSafe(predicates, column -> column < keys.size());
+        List<Expression> onKeys = keys.isEmpty() ? List.of() : takeOnWholeGroups(predicates, keys);
         return new Aggregate(push(aggregate.input(), substituted(onKeys, keys)), keys, aggregate.calls());
     }
 
@@ -106,7 +106,9 @@ public final class PushDownFilters {
 
     private static Relation intoSetOperation(SetOperation operation, List<Expression> predicates) {
         boolean keepsEveryRow = operation.operator() == SetOperator.UNION && operation.all();
-        List<Expression> both = keepsEveryRow ? takeAll(predicates) : takeSafe(predicates, _ -> true);
+        List<Expression> both = keepsEveryRow
+                ? takeAll(predicates)
+                : takeOnWholeGroups(predicates, Expressions.identity(operation.types()));
         return new SetOperation(
                 operation.operator(), operation.all(), push(operation.left(), both), push(operation.right(), both));
     }
@@ -165,6 +167,15 @@ public final class PushDownFilters {
     private static List<Expression> takeSafe(List<Expression> predicates, IntPredicate columns) {
         return Predicates.take(
                 predicates, predicate -> Predicates.usesOnly(predicate, columns) && !Facts.canFail(predicate));
+    }
+
+    /** Those that read only the first columns, which are these keys, and that treat all rows with equal keys alike. */
+    private static List<Expression> takeOnWholeGroups(List<Expression> predicates, List<Expression> keys) {
+        return Predicates.take(
+                predicates,
+                predicate -> Predicates.usesOnly(predicate, column -> column < keys.size())
+                        && !Facts.canFail(predicate)
+                        && Predicates.onlyCompares(predicate, column -> !Facts.equalMeansSame(keys.get(column))));
     }
 
     private static List<Expression> substituted(List<Expression> predicates, List<Expression> columns) {

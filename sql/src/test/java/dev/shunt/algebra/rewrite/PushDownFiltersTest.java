@@ -63,6 +63,14 @@ class PushDownFiltersTest {
     }
 
     @Test
+    void splitsNoGroupOfEqualValuesThatLookDifferent() {
+        String groups = "SELECT * FROM (SELECT round(x, k) AS v, count(*) FROM a GROUP BY 1) g WHERE ";
+
+        assertThat(shape(groups + "v::text = '1.0'")).startsWith("group(a)[");
+        assertThat(shape(groups + "(v > 1 OR v IS NULL)")).startsWith("group(a[");
+    }
+
+    @Test
     void passesAnAggregateOnlyOnItsKeys() {
         assertThat(shape("SELECT x FROM a GROUP BY x HAVING x > 1 AND COUNT(*) > 2"))
                 .isEqualTo("group(a[c1 > 1])[c1 > 2]");
