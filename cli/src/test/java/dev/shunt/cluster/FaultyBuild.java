@@ -42,13 +42,13 @@ final class FaultyBuild {
                 home);
         String check = plant(
                 "cluster/src/main/java/dev/shunt/coordinator/migration/SpotCheckRun.java",
-                "check.compare(view)",
+                "comparison.apply(view)",
                 """
                 ((Callable<SpotCheck.Outcome>) () -> {
                     var cold = new java.io.File("%1$s.cold");
                     if (new java.io.File("%1$s").renameTo(cold)) Runtime.getRuntime().halt(1);
                     if (cold.delete()) Thread.sleep(1000);
-                    return check.compare(view);
+                    return comparison.apply(view);
                 }).call()""".formatted(crashTrigger(trigger)),
                 home);
         String[] arguments = {

@@ -127,12 +127,13 @@ class WrongRowsIT {
         assertThat(query("SELECT n FROM recent")).contains("5");
     }
 
-    /** The first builds state, and the second only reads what is live. */
+    /** The first builds state, and the second only reads what is live. The third needs more rows than a quick comparison may read. */
     @ParameterizedTest
     @ValueSource(
             strings = {
                 "SELECT kind, count(*) %s AS n FROM sales GROUP BY kind HAVING count(*) > 16999",
-                "SELECT shop FROM by_shop WHERE n > 16999 %s"
+                "SELECT shop FROM by_shop WHERE n > 16999 %s",
+                "SELECT kind, count(*) %s AS n FROM (TABLE sales UNION ALL TABLE sales UNION ALL TABLE sales UNION ALL TABLE sales) s GROUP BY kind HAVING count(*) > 60000"
             })
     void aWrongPlanThatNoRehearsalReachesIsNamedAndNeverGoesLive(String view) throws SQLException {
         String added = GRAPH + "CREATE MATERIALIZED VIEW huge AS " + view;

@@ -4,13 +4,16 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.SetOperator;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.database.Snapshot;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Facts;
 import dev.shunt.query.scan.ShardRead;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
@@ -67,6 +70,28 @@ public final class Definitions {
                 Stream.of(repeated(sort.input(), SortKey.values(sort.order())));
             default -> Stream.empty();
         });
+    }
+
+    /** Whether it may show any one of some values that are equal but look different, as {@code max} does of 1.0 and 1.00. */
+    public static boolean choosesAmongEqualValues(Relation query) {
+        return !parts(query).flatMap(Definitions::chosenValues).allMatch(Facts::equalMeansSame);
+    }
+
+    private static Stream<Expression> chosenValues(Relation part) {
+        return switch (part) {
+            case Relation.Aggregate groups ->
+                Stream.concat(
+                        groups.keys().stream(),
+                        groups.calls().stream()
+                                .filter(call -> call.distinct()
+                                        || call.kind() == AggregateCall.Kind.MIN
+                                        || call.kind() == AggregateCall.Kind.MAX)
+                                .map(AggregateCall::argument));
+            case Relation.Window window -> WindowCall.arguments(window.calls()).stream();
+            case Relation.SetOperation set
+            when set.operator() != SetOperator.UNION || !set.all() -> Expressions.identity(set.types()).stream();
+            default -> Stream.empty();
+        };
     }
 
     private static Relation repeated(Relation rows, List<Expression> key) {

@@ -64,6 +64,11 @@ final class ScanAllowance {
         }
     }
 
+    /** Whether it has ever stopped a scan. */
+    boolean hasRunOut() {
+        return left.get() < 0 || !large.isEmpty();
+    }
+
     private void take(int rows) {
         if (left.addAndGet(-rows) < 0) {
             throw exceeded();

@@ -19,11 +19,13 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.stream.IntStream;
@@ -42,7 +44,7 @@ public final class SpotCheck {
     public sealed interface Outcome {
         record Same() implements Outcome {}
 
-        /** It has no rows, fails on one, needs more than the allowance, or may have other answers. */
+        /** It has no rows, fails on one, needs too many rows or too much memory, or may have other answers. */
         record Undecided() implements Outcome {}
 
         record Different(String problem) implements Outcome {}
@@ -55,27 +57,54 @@ public final class SpotCheck {
     private final Snapshot snapshot;
     private final Set<StoreId> complete;
     private final long mostRows;
-    private final Snapshot bounded;
-    private final Snapshot forFirstRows;
+    private final ScanAllowance allowance;
+    private final Map<String, Outcome> withinAllowance = new ConcurrentHashMap<>();
 
     /**
      * @param snapshot has the new version's catalog
      * @param complete the stores that have all their rows in it
-     * @param mostRows how many stored rows all comparisons together may read. Confirming a difference takes more
+     * @param mostRows how many stored rows all quick comparisons together may read. Confirming a difference takes more
      */
     public SpotCheck(Snapshot snapshot, Set<StoreId> complete, long mostRows) {
         this.snapshot = snapshot;
         this.complete = complete;
         this.mostRows = mostRows;
-        var allowance = new ScanAllowance(mostRows);
-        bounded = new BoundedSnapshot(snapshot, complete, allowance, Optional.empty(), true);
-        forFirstRows = new BoundedSnapshot(snapshot, complete, allowance, Optional.empty(), false);
+        allowance = new ScanAllowance(mostRows);
     }
 
-    /** @throws SqlException if the snapshot has lost its point */
+    /**
+     * Compares quickly if the allowance suffices. Otherwise the shards scan as many rows as it takes, until the thread is interrupted.
+     *
+     * @throws SqlException if the snapshot has lost its point
+     */
     public Outcome compare(ViewDefinition view) {
+        Outcome quick = compareQuickly(view);
+        var unbounded = new NextSnapshot(snapshot, complete, Optional.empty());
+        return quick instanceof Outcome.Undecided && allowance.hasRunOut()
+                ? compare(view, unbounded, unbounded)
+                : quick;
+    }
+
+    /**
+     * Compares within the allowance, which each view draws on only once.
+     *
+     * @throws SqlException if the snapshot has lost its point
+     */
+    public Outcome compareQuickly(ViewDefinition view) {
+        if (!withinAllowance.containsKey(view.name())) {
+            withinAllowance.put(
+                    view.name(),
+                    compare(
+                            view,
+                            bounded(allowance, Optional.empty(), false),
+                            bounded(allowance, Optional.empty(), true)));
+        }
+        return withinAllowance.get(view.name());
+    }
+
+    private Outcome compare(ViewDefinition view, Snapshot forFirstRows, Snapshot forAllRows) {
         try {
-            return Rehearser.guarded(() -> compareOnKeys(view));
+            return Rehearser.guarded(() -> compareOnKeys(view, forFirstRows, forAllRows));
         } catch (SqlException failure) {
             rethrowIfLost(failure);
             LOG.debug("could not compare {}: {}", view.name(), failure.getMessage());
@@ -85,10 +114,10 @@ public final class SpotCheck {
         return new Outcome.Undecided();
     }
 
-    private Outcome compareOnKeys(ViewDefinition view) {
-        Relation definition = Definitions.atTimeOf(bounded, view.query());
+    private Outcome compareOnKeys(ViewDefinition view, Snapshot forFirstRows, Snapshot forAllRows) {
+        Relation definition = Definitions.atTimeOf(forAllRows, view.query());
         var stored = new Relation.Scan(view.name(), definition.types());
-        Sides first = sideBySide(definition, stored, this::firstRows);
+        Sides first = sideBySide(definition, stored, query -> firstRows(query, forFirstRows));
         List<Object[]> examples = Lists.concatenate(first.stored, first.plain);
         if (examples.isEmpty()) {
             return new Outcome.Undecided();
@@ -97,7 +126,7 @@ public final class SpotCheck {
                 .map(column -> among(examples, column))
                 .toList();
         Relation plain = Relations.filter(definition, keys);
-        Sides rows = sideBySide(plain, Relations.filter(stored, keys), query -> rowsOf(query, bounded));
+        Sides rows = sideBySide(plain, Relations.filter(stored, keys), query -> rowsOf(query, forAllRows));
         RowDifference difference = RowDifference.between(rows.plain, rows.stored);
         if (difference.isEmpty()) {
             return new Outcome.Same();
@@ -129,7 +158,7 @@ public final class SpotCheck {
     }
 
     /** As many as come within the allowance. */
-    private List<Object[]> firstRows(Relation query) {
+    private static List<Object[]> firstRows(Relation query, Snapshot forFirstRows) {
         var first = new ArrayList<Object[]>();
         try (RowCursor rows = run(query, forFirstRows)) {
             for (Object[] row = rows.next();
@@ -163,16 +192,19 @@ public final class SpotCheck {
 
     /** Whether SQL leaves the answer open: an order has ties, or the answer depends on the order in which rows are read. */
     private boolean hasOtherAnswers(Relation plain, List<Object[]> answer) {
+        var unbounded = new NextSnapshot(snapshot, complete, Optional.empty());
         return Definitions.ties(PushDownFilters.apply(plain))
-                        .anyMatch(
-                                ties -> !rowsOf(ties, bounded(Optional.empty())).isEmpty())
-                || IntStream.range(0, PlainEvaluation.OTHER_ORDERS)
-                        .mapToObj(seed -> rowsOf(plain, bounded(Optional.of(new Random(seed)))))
-                        .anyMatch(other -> !RowDifference.between(answer, other).isEmpty());
+                        .anyMatch(ties -> !rowsOf(ties, unbounded).isEmpty())
+                || (Definitions.choosesAmongEqualValues(plain)
+                        && IntStream.range(0, PlainEvaluation.OTHER_ORDERS)
+                                .mapToObj(seed ->
+                                        bounded(new ScanAllowance(mostRows), Optional.of(new Random(seed)), true))
+                                .anyMatch(shuffled -> !RowDifference.between(answer, rowsOf(plain, shuffled))
+                                        .isEmpty()));
     }
 
-    private Snapshot bounded(Optional<Random> order) {
-        return new BoundedSnapshot(snapshot, complete, new ScanAllowance(mostRows), order, true);
+    private Snapshot bounded(ScanAllowance rows, Optional<Random> order, boolean wantsAllRows) {
+        return new NextSnapshot(snapshot, complete, Optional.of(new BoundedScans(snapshot, rows, order, wantsAllRows)));
     }
 
     private static List<Object[]> rowsOf(Relation query, Snapshot rows) {

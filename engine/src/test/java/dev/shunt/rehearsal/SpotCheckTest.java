@@ -18,6 +18,7 @@ import dev.shunt.testing.EngineRig;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
@@ -102,27 +103,61 @@ class SpotCheckTest {
         start("TABLE shops");
         String view = "SELECT id, a.amount + %d AS due, b.shop FROM orders a JOIN orders b USING (id)";
 
-        assertThat(check(view.formatted(1), plan(view.formatted(2)), ORDERS / 2))
+        assertThat(check(view.formatted(1), plan(view.formatted(2)), ORDERS / 2, SpotCheck::compareQuickly))
                 .isInstanceOf(Outcome.Different.class);
     }
 
     @Test
-    void aViewThatNeedsMoreRowsThanTheAllowanceIsUndecided() {
+    void aViewThatNeedsMoreRowsThanTheAllowanceIsUndecidedUntilItsInputsAreScanned() {
         start("TABLE shops");
         String view = "SELECT shop, sum(amount) FROM orders WHERE amount = 7 GROUP BY shop";
 
-        assertThat(check(view, plan(view), ORDERS)).isEqualTo(new Outcome.Undecided());
+        Plan plan = plan(view);
+        assertThat(check(view, plan, ORDERS, SpotCheck::compareQuickly)).isEqualTo(new Outcome.Undecided());
+        assertThat(check(view, plan, ORDERS)).isEqualTo(new Outcome.Same());
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A view that needs more rows than the allowance is not compared, so a wrong plan would go live",
-            withExceptions = BrokenPromise.class)
     void aWrongPlanOfSuchAViewIsCaughtToo() {
         start("TABLE shops");
         String view = "SELECT shop, sum(amount) FROM orders WHERE amount = %d GROUP BY shop";
 
         Outcome outcome = check(view.formatted(7), plan(view.formatted(8)), ORDERS);
+
+        promised(() -> assertThat(outcome).isInstanceOf(Outcome.Different.class));
+    }
+
+    @Test
+    void soIsOneThatLosesAllRows() {
+        start("TABLE shops");
+        String view = "SELECT town, sum(amount) FROM orders JOIN shops USING (shop) GROUP BY town HAVING count(*) > ";
+
+        assertThat(check(view + 17_000, plan(view + 18_000), 2_000)).isInstanceOf(Outcome.Different.class);
+    }
+
+    /** Each plan gives another of the answers that SQL allows. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT id FROM orders ORDER BY shop%s LIMIT 1 | , amount DESC
+            SELECT max(round(1, amount %% 2%s))::text FROM orders WHERE amount < 2 | * 0
+            SELECT max(round(1, amount %% 2%s))::text FROM orders WHERE amount < 2 | * 0 + 1
+            """)
+    void aChoiceIsNoDifferenceBeyondTheAllowanceEither(String view, String choice) {
+        start("TABLE shops");
+
+        assertThat(check(view.formatted(""), plan(view.formatted(choice)), 2_000))
+                .isNotInstanceOf(Outcome.Different.class);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A view with over 20,000 rows for the chosen keys is not compared, so a wrong plan would go live",
+            withExceptions = BrokenPromise.class)
+    void aWrongPlanOfOneHugePartitionIsCaught() {
+        start("TABLE shops");
+        String view = "SELECT id, rank() OVER (ORDER BY id) + %d FROM (TABLE orders UNION ALL TABLE orders) twice";
+
+        Outcome outcome = check(view.formatted(1), plan(view.formatted(2)), ORDERS);
 
         promised(() -> assertThat(outcome).isInstanceOf(Outcome.Different.class));
     }
@@ -162,10 +197,16 @@ class SpotCheckTest {
     }
 
     private Outcome check(String wanted, Plan plan, long rows) {
+        return check(wanted, plan, rows, SpotCheck::compare);
+    }
+
+    private Outcome check(
+            String wanted, Plan plan, long rows, BiFunction<SpotCheck, ViewDefinition, Outcome> comparison) {
         rig.fill(plan.transition(), 10_000);
         ViewDefinition view = planner.read(graph(wanted)).views().getFirst();
         try (Snapshot snapshot = rig.snapshot(plan.next().catalog())) {
-            return new SpotCheck(snapshot, plan.transition().storesById().keySet(), rows).compare(view);
+            return comparison.apply(
+                    new SpotCheck(snapshot, plan.transition().storesById().keySet(), rows), view);
         }
     }
 

@@ -30,12 +30,14 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * One attempt to compare a migration's unrehearsed views, at one point and within fixed limits. See journal/spot-checks.md.
+ * One attempt to compare a migration's unrehearsed views, at one point. All are tried within a number of rows. Those that
+ * need more then have their inputs scanned, one view at a time. See journal/spot-checks.md.
  *
  * @param afterFailover whether the shards have only just begun to serve again, and so answer slowly
  */
@@ -45,10 +47,11 @@ record SpotCheckRun(
         List<String> names,
         Planner planner,
         VersionReader reader,
-        boolean afterFailover) {
+        boolean afterFailover,
+        long nowMillis) {
     private static final Logger LOG = LoggerFactory.getLogger(SpotCheckRun.class);
 
-    /** The rows are the bound that is meant to apply. The time is for a join that pairs few of many rows, or a stuck shard. */
+    /** For the quick comparisons, whose rows are the bound that is meant to apply. The time is for a join that pairs few of many rows, or a stuck shard. */
     private record Limit(long rows, Duration time) {}
 
     private static final Limit AFTER_A_BUILD = new Limit(100_000, Duration.ofSeconds(5));
@@ -109,10 +112,37 @@ record SpotCheckRun(
         Limit limit = running.migration().needsFilling() ? AFTER_A_BUILD : WITHOUT_A_BUILD;
         Duration time = afterFailover ? AFTER_A_BUILD.time : limit.time;
         var check = new SpotCheck(snapshot, completeStores(next, snapshot), limit.rows);
+        long start = System.nanoTime();
+        return compareEach(views, check::compareQuickly, VIEWS_AT_ONCE, time, outcomes)
+                .or(() -> {
+                    Duration left = timeForScans(time).minusNanos(System.nanoTime() - start);
+                    return compareEach(views, check::compare, 1, left, outcomes);
+                });
+    }
+
+    /** Scanning a view's inputs is a part of building it, so the build's own bound suffices. Half of what is left of a window stays for the swap. */
+    private Duration timeForScans(Duration least) {
+        Migration migration = running.migration();
+        long wanted = migration.needsFilling()
+                ? Math.max(least.toMillis(), (long) (1000 * migration.estimate().upperSeconds()))
+                : least.toMillis();
+        return Duration.ofMillis(migration
+                .windowEndsAtMillis()
+                .filter(end -> end > nowMillis)
+                .map(end -> Math.min(wanted, (end - nowMillis) / 2))
+                .orElse(wanted));
+    }
+
+    private static Optional<Throwable> compareEach(
+            List<ViewDefinition> views,
+            Function<ViewDefinition, SpotCheck.Outcome> comparison,
+            int atOnce,
+            Duration time,
+            Map<String, SpotCheck.Outcome> outcomes) {
         var tasks = new ArrayList<Callable<SpotCheck.Outcome>>();
-        views.forEach(view -> tasks.add(() -> outcomes.put(view.name(), check.compare(view))));
+        views.forEach(view -> tasks.add(() -> outcomes.put(view.name(), comparison.apply(view))));
         try (ExecutorService threads = Executors.newFixedThreadPool(
-                VIEWS_AT_ONCE, Thread.ofPlatform().name("spot-check").daemon().factory())) {
+                atOnce, Thread.ofPlatform().name("spot-check").daemon().factory())) {
             return threads.invokeAll(tasks, time.toMillis(), TimeUnit.MILLISECONDS).stream()
                     .filter(task -> task.state() == Future.State.FAILED)
                     .map(Future::exceptionNow)

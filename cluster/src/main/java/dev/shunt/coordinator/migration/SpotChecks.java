@@ -45,6 +45,7 @@ public final class SpotChecks {
     private final Optional<VersionReader> reader;
 
     private final Set<PlanId> underWay = new HashSet<>();
+    private final Map<PlanId, Thread> checking = new HashMap<>();
     private final Set<PlanId> passed = new HashSet<>();
     private final Map<PlanId, Integer> attempts = new HashMap<>();
     private final Map<PlanId, String> differences = new HashMap<>();
@@ -79,6 +80,7 @@ public final class SpotChecks {
 
     void review(Journal journal, boolean serving) {
         rehearsals.review(journal);
+        stopNeedlessChecks(journal);
         undecided
                 .keySet()
                 .removeIf(id -> journal.running(id).isEmpty()
@@ -111,11 +113,19 @@ public final class SpotChecks {
                     views.get(),
                     planner,
                     reader.orElseThrow(),
-                    serving && waitingSince.containsKey(plan));
+                    serving && waitingSince.containsKey(plan),
+                    term.loop().wallMillis());
             if (run.canRead(term.ledger().latest())) {
                 start(plan, run);
             }
         }
+    }
+
+    /** A scan can take as long as a build, and pins the files of a migration that has been cancelled. */
+    private void stopNeedlessChecks(Journal journal) {
+        var needless = new HashSet<>(checking.keySet());
+        journal.running().stream().filter(this::needsCheck).map(PlanId::of).forEach(needless::remove);
+        needless.forEach(plan -> checking.remove(plan).interrupt());
     }
 
     /** New tables have no rows to compare, and the cluster's own rebuilds have no old rows that could be served instead. */
@@ -131,7 +141,9 @@ public final class SpotChecks {
     private void start(PlanId plan, SpotCheckRun run) {
         underWay.add(plan);
         term.await(
-                CompletableFuture.supplyAsync(run::check, Thread.ofVirtual()::start),
+                CompletableFuture.supplyAsync(
+                        run::check,
+                        check -> checking.put(plan, Thread.ofVirtual().start(check))),
                 result -> {
                     underWay.remove(plan);
                     undecided.put(plan.migration(), result.undecided());
