@@ -398,55 +398,5 @@
         </plugins>
       </build>
     </profile>
-    <profile>
-      <!-- mvn -Ppremises -pl engine -am test-compile pitest:mutationCoverage: takes each test out of the planner's rules in turn. -->
-      <!--
-        That shows the premises which no test holds. Off, as it took ten minutes. Turn it on after adding or changing a
-        rule. journal/edits-and-premises.md has the counts.
-      -->
-      <id>premises</id>
-      <properties>
-        <premises.skip>true</premises.skip>
-      </properties>
-      <build>
-        <plugins>
-          <plugin>
-            <groupId>org.pitest</groupId>
-            <artifactId>pitest-maven</artifactId>
-            <version>1.30.2</version>
-            <dependencies>
-              <dependency>
-                <groupId>org.pitest</groupId>
-                <artifactId>pitest-junit5-plugin</artifactId>
-                <version>1.2.3</version>
-              </dependency>
-            </dependencies>
-            <configuration>
-              <!-- The rules are in plan, and their tests in engine. -->
-              <crossModule>true</crossModule>
-              <skip>${premises.skip}</skip>
-              <jvmArgs><jvmArg>-Dshunt.root=${root}</jvmArg></jvmArgs>
-              <targetClasses>
-                <param>dev.shunt.planner.form.*</param>
-                <param>dev.shunt.planner.normalize.*</param>
-                <param>dev.shunt.planner.layout.*</param>
-                <param>dev.shunt.planner.reuse.*</param>
-              </targetClasses>
-              <targetTests>
-                <param>dev.shunt.planner.GoldenPlansTest</param>
-                <param>dev.shunt.planner.PremisesTest</param>
-                <param>dev.shunt.planner.reuse.EdgePremisesTest</param>
-              </targetTests>
-              <mutators>
-                <mutator>REMOVE_CONDITIONALS_EQUAL_IF</mutator>
-                <mutator>REMOVE_CONDITIONALS_EQUAL_ELSE</mutator>
-                <mutator>TRUE_RETURNS</mutator>
-              </mutators>
-              <outputFormats>HTML,XML</outputFormats>
-            </configuration>
-          </plugin>
-        </plugins>
-      </build>
-    </profile>
   </profiles>
 </project>

@@ -9,10 +9,6 @@
   <artifactId>shunt-engine</artifactId>
   <description>One shard's state, the epochs that maintain it, ad hoc queries and estimates</description>
 
-  <properties>
-    <premises.skip>false</premises.skip>
-  </properties>
-
   <dependencies>
     <dependency>
       <groupId>dev.shunt</groupId>

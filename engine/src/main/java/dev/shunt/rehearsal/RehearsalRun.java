@@ -85,21 +85,22 @@ final class RehearsalRun {
         sandbox.write(excerpt.after(), writes(next, written, deleted));
         var contents = new HashMap<String, Optional<List<Object[]>>>();
         Function<String, Optional<List<Object[]>>> reader =
-                name -> contents.computeIfAbsent(name, _ -> read(sandbox, name));
+                name -> contents.computeIfAbsent(name, _ -> read(sandbox, next.catalog(), name));
         return excerpt.views().stream()
                 .flatMap(view -> compare(view, reader).map(problem -> failed(view, problem)).stream())
                 .findFirst();
     }
 
-    private Optional<List<Object[]>> read(Sandbox sandbox, String name) {
+    /** Empty if the view fails, or has too many rows. */
+    static Optional<List<Object[]>> read(Sandbox sandbox, Catalog catalog, String name) {
         Interrupts.check();
         try {
-            Catalog.Readable readable = next.catalog().relations().get(name);
+            Catalog.Readable readable = catalog.relations().get(name);
             if (readable.flows().stream().allMatch(flow -> flow.clockReaders().isEmpty())) {
                 return sandbox.read(readable);
             }
             UnaryOperator<Expression> timed =
-                    atTimeOf(read(sandbox, ClockTables.LATEST).orElseThrow());
+                    atTimeOf(read(sandbox, catalog, ClockTables.LATEST).orElseThrow());
             List<Flow> flows =
                     readable.flows().stream().map(flow -> flow.rewrite(timed)).toList();
             return sandbox.read(new Catalog.Readable(readable.fields(), flows, readable.checks()));
@@ -109,7 +110,7 @@ final class RehearsalRun {
     }
 
     /** The ticks are drawn like any table's rows, so the time lies among the other timestamps, and moves. */
-    private static UnaryOperator<Expression> atTimeOf(List<Object[]> clock) {
+    static UnaryOperator<Expression> atTimeOf(List<Object[]> clock) {
         var time = new Expression.Constant(clock.getFirst()[0], Type.TIMESTAMPTZ);
         return expression -> Clock.at(time, expression);
     }

@@ -15,7 +15,7 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * Each rule's golden plans, with those in which it must decline. To fill in the plan of a new case, leave it empty and
- * run with {@code -Dgolden.write=true}; then review it. It needs no database, so that {@code -Ppremises} can run it often.
+ * run with {@code -Dgolden.write=true}; then review it.
  */
 class GoldenPlansTest {
     /** Only a golden file notices a plan that is still right, but builds more than it used to. */

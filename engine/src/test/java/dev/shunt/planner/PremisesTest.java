@@ -61,6 +61,12 @@ class PremisesTest {
     }
 
     record Case(String title, Claim claim, List<String> queries) {
+        List<SourceFile> graph() {
+            String views = "CREATE MATERIALIZED VIEW first AS %s; CREATE MATERIALIZED VIEW second AS %s";
+            return List.of(
+                    new SourceFile("graph.sql", TABLES + views.formatted(queries.getFirst(), queries.getLast())));
+        }
+
         @Override
         public String toString() {
             return title;
@@ -96,7 +102,7 @@ class PremisesTest {
     void holds(Case given) {
         String first = given.queries.getFirst();
         String second = given.queries.getLast();
-        start("CREATE MATERIALIZED VIEW first AS %s; CREATE MATERIALIZED VIEW second AS %s".formatted(first, second));
+        start(given.graph());
 
         assertThat(ask("TABLE first")).as(given.title).isEqualTo(ask(first));
         switch (given.claim) {
@@ -117,9 +123,8 @@ class PremisesTest {
         }
     }
 
-    private void start(String views) {
-        Plan plan = new Planner()
-                .plan(GraphVersion.EMPTY, List.of(new SourceFile("graph.sql", TABLES + views)), PlannerRig.USUAL, 1);
+    private void start(List<SourceFile> sources) {
+        Plan plan = new Planner().plan(GraphVersion.EMPTY, sources, PlannerRig.USUAL, 1);
         graph = plan.next();
         engine.fill(plan.transition(), 100);
         engine.epoch(graph.dataflow(), ROWS.lines().map(this::upsert).toList(), 0);

@@ -27,26 +27,15 @@ import java.util.regex.Pattern;
  * An edit and its plan may be followed by more, each planned from the one before.
  */
 record Scenario(Path file, String title, List<SourceFile> live, List<Edit> edits) {
-    /** A mutation run does not work in the root, and so names it. */
-    static final Path FOLDER = Path.of(System.getProperty("shunt.root", ""), "engine/src/test/resources/planner");
+    static final Path FOLDER = Path.of("engine/src/test/resources/planner");
 
     static final Path TABLES = FOLDER.resolve("tables.sql");
 
     record Edit(List<SourceFile> graph, String plan) {}
 
-    private static final Pattern NAME = Pattern.compile("(CREATE TABLE |DROP )?(\\w+)");
+    private static final Pattern NAME = Pattern.compile("(CREATE TABLE |CREATE INDEX |DROP )?(\\w+)");
 
-    private static List<Scenario> parsed;
-
-    /** Parsed once, as a mutation run asks again for each case. */
-    static synchronized List<Scenario> all() throws IOException {
-        if (parsed == null) {
-            parsed = parseAll();
-        }
-        return parsed;
-    }
-
-    private static List<Scenario> parseAll() throws IOException {
+    static List<Scenario> all() throws IOException {
         var scenarios = new ArrayList<Scenario>();
         try (var files = Files.list(FOLDER)) {
             for (Path file : files.filter(path -> path.toString().endsWith(".txt"))
@@ -98,8 +87,12 @@ record Scenario(Path file, String title, List<SourceFile> live, List<Edit> edits
         return List.copyOf(files.values());
     }
 
-    /** Most joins by a key are lookups, so it takes this to reach the rules for binary joins with plain SQL. */
     Planner planner() {
+        return plannerFor(title);
+    }
+
+    /** Most joins by a key are lookups, so it takes this to reach the rules for binary joins with plain SQL. */
+    static Planner plannerFor(String title) {
         return new Planner().taking(title.endsWith(", on indexes") ? Precautions.ONLY_INDEXES : Precautions.NONE);
     }
 

@@ -11,6 +11,8 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Lookup;
+import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.value.Type;
@@ -49,6 +51,33 @@ class EdgePremisesTest {
         assertThat(JoinLaws.withoutJoin(edge(join, ID, VALUE), join, reuse)).isPresent();
         assertThat(JoinLaws.withoutJoin(edge(join, ID, RIGHT_VALUE), join, reuse))
                 .isEmpty();
+    }
+
+    @Test
+    void norIsSuchALookup() {
+        var tree = new LookupTree(orders.id());
+        tree.add(new Lookup(shops.id(), List.of(VALUE)));
+
+        assertThat(JoinLaws.withoutLookups(edge(tree.input(), ID, VALUE))).isPresent();
+        assertThat(JoinLaws.withoutLookups(edge(tree.input(), ID, RIGHT_VALUE))).isEmpty();
+    }
+
+    @Test
+    void anIndexIsNotExchangedForOneThatCountsItsRowsDifferently() {
+        assertThat(meets(joinedTo(indexOfShops(VALUE, TWO), ID), joinedTo(indexOfShops(VALUE, TWO), ID)))
+                .isTrue();
+        assertThat(meets(joinedTo(indexOfShops(VALUE, TWO), ID), joinedTo(indexOfShops(VALUE, VALUE), ID)))
+                .isFalse();
+    }
+
+    @Test
+    void norForOneThatLacksAColumnOfAFormula() {
+        Expression formula = call(Function.COALESCE, RIGHT_VALUE, ID);
+
+        assertThat(meets(joinedTo(indexOfShops(VALUE), formula), joinedTo(indexOfShops(VALUE), formula)))
+                .isTrue();
+        assertThat(meets(joinedTo(indexOfShops(VALUE), formula), joinedTo(indexOfShops(TWO), formula)))
+                .isFalse();
     }
 
     @Test
@@ -125,9 +154,17 @@ class EdgePremisesTest {
         return sides.after().main().stream().allMatch(each -> Difference.readSameStores(model, each, reuse));
     }
 
+    private Edge joinedTo(StoreId index, Expression column) {
+        return edge(join(JoinKind.INNER, orders.id(), index), column, Expression.ONE);
+    }
+
     private StoreId indexOfShops(Expression second) {
+        return indexOfShops(second, Expression.ONE);
+    }
+
+    private StoreId indexOfShops(Expression second, Expression copies) {
         var id = new StoreId(reuse.nextNumber());
-        var storeInput = new Edge(new Input.Scan(shops.id()), Expression.TRUE, List.of(ID, second), Expression.ONE);
+        var storeInput = new Edge(new Input.Scan(shops.id()), Expression.TRUE, List.of(ID, second), copies);
         reuse.circuit().put(new Store.Index(id, 1, 1, List.of(), Optional.empty()));
         reuse.circuit().connect(Part.whole(id), List.of(storeInput));
         return id;
