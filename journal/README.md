@@ -61,6 +61,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A join that only drops rows is a filter; other groups are computed again into a fork](joins-as-filters.md)
 - [Several edits at once, long lists and chains, and the premises that were left](edits-together.md)
 - [The last premises, and what has no test](last-premises.md)
+- [A premise is shown by wrong rows](forcing-conditions.md)
 - [Proving that one filter implies another](proving-filters.md)
 - [Base columns are widened and renamed without touching a row](base-columns.md)
 - [What the planner assumes about values, and who enforces it](assumptions-about-values.md)

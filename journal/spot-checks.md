@@ -63,3 +63,15 @@ One that slows the new coordinator's first comparison by a second tells the two 
 
 Now such a check waits for the shards, and then has a build's 5 s, as a new coordinator is cold. It waits at most 10 s, since the edit may be what lets them serve again.
 Trying every check again that runs out of time would also cover a node that hangs, but would make each slow check cost five times as much. Test: `WrongRowsIT`.
+
+## Beyond the allowance
+A view that needed more rows than the allowance [went live uncompared](bugs/large-view-went-live-uncompared.md). Only the last option was built.
+
+| Option | Why not |
+|---|---|
+| Plan it again as `green` | That plan has the same normal form and layout, where [most premises are](forcing-conditions.md), and is just as uncompared. It would also abandon an admitted change, and build every view that is merely empty |
+| Refuse it | No large total behind a `HAVING` could be applied |
+| Scan for as long as it takes | A rename above 200 views that its rehearsal had no time for would verify the whole graph, and any window could be passed |
+| **Scan for as long as the build itself was allowed to take** | Chosen. A view that was built from its inputs has time to scan them again. A roll-up or a metadata change over a huge table has not |
+
+Shuffling needs all rows on the heap. So a difference is now put to the twelve shuffles only if the view chooses among equal values that look different. Ties are looked for in all views.

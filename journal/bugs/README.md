@@ -10,7 +10,7 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 | Bugs | State |
 |---|---|
 | K5 for PostgreSQL, K6, K7's unlogged writes, K8, and I4's zero dates and bounds | [Found only after the row has landed](what-no-record-tells.md) |
-| K11 | Not reached. The mutation run had been broken since the modules were split. Mended, it was stopped after 1,528 conditions, and had left 804 unnoticed, 199 of 419 in `reuse`. That is far more than [the last count](../last-premises.md), and we do not know why |
+| K11 | Fixed in part. A view [can still be too large to compare](large-view-went-live-uncompared.md). The planner's conditions without a witness [are only argued](../forcing-conditions.md) to be harmless |
 | M8, M5, K54 | Narrow remainders, which their files name: [a dbt source's table](whose-table-a-dbt-source-leaves.md), [a forgotten rename](selected-grants-and-renames.md), [a view that a colleague created](fresh-checkout-replaced-an-edit.md). So has [an incremental filter in a macro](incremental-branch-went-live.md) |
 | K2 | A window of about a second stays after a client's own timeout. [No design can close it](../leases-on-requests.md) |
 | K3 | A start at which every first voter's folder is empty equals a real first start, so we see no further fix |
@@ -93,6 +93,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A fresh checkout replaced a colleague's edit (K54, N-O10)](fresh-checkout-replaced-an-edit.md)
 - [A hold that was not ready showed the live rows in the schema `held` (L2-3)](unready-hold-shows-live-rows.md)
 - [A huge sum was sent in binary as nearly zero (S12)](binary-numeric-wraps.md)
+- [A large view went live uncompared, and premises had no test (K11)](large-view-went-live-uncompared.md)
 - [A lazy group matched greedily, and two smaller differences from PostgreSQL (V2-2 to V2-5)](lazy-group-was-greedy.md)
 - [A leader that knew that its ledger differed went on serving (K13)](diverged-leader-served.md)
 - [A missing semicolon stopped every node for good (U1)](unchecked-merge-stopped-the-cluster.md)
@@ -103,6 +104,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A plain revert edited unrelated tables (U7)](plain-revert-edited-other-tables.md)
 - [A position of another history got the wrong error, or none (C10)](position-of-another-changelog.md)
 - [A prepared top five gave the wrong five (V2)](kept-plan-loses-its-order.md)
+- [A query's filter told equal values apart before they met](filter-split-equal-values.md)
 - [A restore gave a role's grants to a user of the same name](restore-mixed-up-users-and-roles.md)
 - [A revoked user still committed (S3, A2)](revoked-user-committed.md)
 - [A right came back by a merge or a revert, or came unlisted (K15, K52, K51)](rights-came-back.md)
