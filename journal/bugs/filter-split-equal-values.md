@@ -7,8 +7,9 @@ So did `1` and `1.0` under a test of their text. Over `GROUP BY`, such a filter 
 
 **Cause.** `PushDownFilters` moved any filter on the keys below a set operation or a grouping. Only for windows did it ask whether equal keys look alike.
 
-**Fix.** If they need not, a filter moves only if it does no more than compare them.
+**Fix.** If they need not, a filter moves only if it gives equal keys one result, as comparisons, sums and rounding do. The first fix allowed comparisons alone. `k LIKE '2%'` on a `CHAR(3)`
+or `k > 1.5` on a `REAL` then no longer kept another group from failing, as it does in PostgreSQL.
 
-**Test.** The last two of `queries.sql` about set operations, against PostgreSQL, and `PushDownFiltersTest.splitsNoGroupOfEqualValuesThatLookDifferent`.
+**Test.** Six of `queries.sql`, from "A filter that tells 1 from 1.0" on, against PostgreSQL, and `PushDownFiltersTest.splitsNoGroupOfEqualValuesThatLookDifferent`.
 
-**Cost.** A query that filters its groups by a formula of a double, an interval or an unscaled `NUMERIC` computes all groups first, as a view does. It fails if one of those does.
+**Cost.** A query that filters its groups by another formula of such a key, such as its text, a quotient or a field of a `JSONB`, computes all groups first, as a view does. It fails if one of those does.

@@ -235,3 +235,8 @@ SELECT ((ARRAY[a, 2, 3])[2:])[1], ((ARRAY['[7]'::jsonb])[1])[0], ('[[7]]'::jsonb
 -- A filter that tells 1 from 1.0 stays above a set operation
 SELECT * FROM (SELECT id::numeric AS v FROM t EXCEPT SELECT round(id, 1) FROM t WHERE id > 1) q WHERE v::text NOT LIKE '%.0'
 SELECT * FROM (SELECT INTERVAL '1 day' AS v FROM t EXCEPT SELECT INTERVAL '24 hours' FROM t) q WHERE extract(day FROM v) = 1
+-- One that cannot tell them apart still keeps a group from failing
+SELECT * FROM (SELECT id::char(3) AS k, sum(10 / (id - 1)) FROM t GROUP BY 1) q WHERE k = '2' -- not a view
+SELECT * FROM (SELECT id::char(3) AS k, sum(10 / (id - 1)) FROM t GROUP BY 1) q WHERE k LIKE '2%' -- not a view
+SELECT * FROM (SELECT id::real AS k, sum(10 / (id - 1)) FROM t GROUP BY 1) q WHERE k > 1.5 -- not a view
+SELECT * FROM (SELECT id::float8 AS k, sum(10 / (id - 1)) FROM t GROUP BY 1) q WHERE abs(k) > 1.5 -- not a view

@@ -11,15 +11,11 @@ import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 import java.util.function.IntPredicate;
 import java.util.function.Predicate;
 
 /** Takes conditions apart into predicates that can be placed one by one. */
 final class Predicates {
-    private static final Set<Function> BY_EQUALITY =
-            Set.of(Function.IN, Function.IS_NULL, Function.NOT_DISTINCT, Function.HASH);
-
     private Predicates() {}
 
     /** The conjuncts, with constants folded and with whatever all branches of an OR share taken out of it. */
@@ -41,16 +37,6 @@ final class Predicates {
 
     static boolean usesOnly(Expression expression, IntPredicate columns) {
         return Expressions.columns(expression).stream().allMatch(columns);
-    }
-
-    /** Whether it does nothing with these columns but compare them, and so cannot tell 1.0 from 1.00 there. */
-    static boolean onlyCompares(Expression expression, IntPredicate columns) {
-        if (!(expression instanceof Call(Function function, List<Expression> arguments, Type _))) {
-            return usesOnly(expression, columns.negate());
-        }
-        boolean compares = function.comparison() || BY_EQUALITY.contains(function);
-        return arguments.stream()
-                .allMatch(argument -> (compares && argument instanceof Column) || onlyCompares(argument, columns));
     }
 
     /** Whether the predicate cannot be true of a row in which all the given columns are NULL. */

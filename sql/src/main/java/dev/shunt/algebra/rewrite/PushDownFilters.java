@@ -175,7 +175,7 @@ public final class PushDownFilters {
                 predicates,
                 predicate -> Predicates.usesOnly(predicate, column -> column < keys.size())
                         && !Facts.canFail(predicate)
-                        && Predicates.onlyCompares(predicate, column -> !Facts.equalMeansSame(keys.get(column))));
+                        && EqualValues.areTreatedAlike(predicate, keys));
     }
 
     private static List<Expression> substituted(List<Expression> predicates, List<Expression> columns) {
