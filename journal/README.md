@@ -159,6 +159,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Shards share a few sets of nodes](copysets.md)
 - [Backups as files](file-backups.md)
 - [A planned stop is a handover](planned-handovers.md)
+- [Progress that is saved](progress-that-is-saved.md)
 - [A third copy while a replica is away](third-copy.md)
 
 ## Security

@@ -26,9 +26,8 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 | K24, K28, K30, K34, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
 | W3, K32 | Fixed in part. Left are [a row that needs more memory than a node has](admitted-change-rolled-back.md), and [the time with both versions](admitted-change-held-writers-back.md) |
 | K26 | [Tried, and undone](heavy-write-holds-up-all-views.md): a limit on a whole transaction made a real node's lag worse |
-| K37, A1 | Tried: 128 simulated stops redid no row, so there is no cause and no test |
 | K29, K35 | Not reached, and no test |
-| K12, K32, K33, K38 to K41, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K41, K46 and K47 show only a part. Fixes of K38 and K40 wait on the branch `wip/resume` |
+| K12, K32, K33, K41, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K41, K46 and K47 show only a part |
 | K27 | [Fixed for a widened column of PostgreSQL](tables-wait-for-a-second-copy.md). After DDL we see no fix that keeps transactions whole. Kafka was not reached |
 | S3-7 | [A needless stop under Group Replication](needless-stops-of-debezium-sources.md). Thought over, with no fix written |
 | O2-8, P2-5 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, and a small node refuses some long statements that it ran before |
@@ -216,6 +215,10 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A wiped founder deposed the leader](wiped-founder-deposed-the-leader.md)
 - [A stopping node left while transactions still read its shards](stopping-node-left-too-early.md)
 - [Rows from a stopped view overwrote newer ones (H3-1)](stopped-view-overwrote-newer-rows.md)
+- [A planned stop made a backfill read rows again (K37, A1)](planned-stop-read-rows-again.md)
+- [A backfill showed as finished before it was saved (K38, T1)](finished-before-it-was-saved.md)
+- [Close failovers cost a backfill all its progress (K39)](close-failovers-kept-nothing.md)
+- [`history` counted too few redone rows (K40)](too-few-redone-rows.md)
 - [System tables and changes of users failed at a planned stop](commands-failed-at-a-planned-stop.md)
 - [One statement over long JSONB rows ended a node (R3-1 to R3-3)](decoded-jsonb-fills-the-heap.md)
 - [Subscribers of long rows ended a node (R3-4)](subscribers-of-long-rows.md)

@@ -10,45 +10,18 @@ def verdicts(view, seen):
     """Whether P6 held, when, and why not, for each loss of the view's work after its backfill was shown finished."""
     has_two = graph.kind_of(view) == "running"  # The others have one backfill, so nothing of theirs is left to lose.
     limits, may_redo, lost_before = redo_limits(view, seen) if has_two else {}, 0, {}
-    since = finished = None
+    since = None
     for place, ((before, earlier), (at, migration)) in enumerate(zip([(0, None)] + seen, seen)):
         may_redo = limits.get(place - 1, may_redo)
-        if since is None:
-            if is_read_on(migration, view):
-                since, finished, lost_before = at, migration, earlier_loss(view, seen[:place + 1]) if has_two else {}
-            continue
-        limit = max(may_redo, lost_before.get(migration.get("generation"), 0), work_of(earlier, view, "rows_redone"))
-        emptied = work_of(migration, view, "rows_written") == 0
-        again = emptied or work_of(migration, view, "rows_redone") > limit
-        saved = is_saved(view, finished, earlier) or (emptied and work_of(earlier, view, "rows_written", saved_only=True) > 0)
-        if saved or before - since >= SETTLED_SECONDS:
-            if again:
-                yield False, before, (f"had shown the backfill of {view} finished for {before - since:.1f} s"
-                                      f" ({'in a' if saved else 'in no'} checkpoint), and did it again")
-                since = None
-        elif again or not is_read_on(migration, view):
-            yield unsettled_end(view, seen[:place], seen[place:])
+        limit = max(may_redo, lost_before.get(migration.get("generation"), 0))
+        if since is not None and (work_of(migration, view, "rows_written") == 0
+                                  or work_of(migration, view, "rows_redone") > max(limit, work_of(earlier, view, "rows_redone"))):
+            saved = work_of(earlier, view, "rows_written", saved_only=True) > 0
+            yield before - since < SETTLED_SECONDS and not saved, before, (
+                f"had shown the backfill of {view} finished for {before - since:.1f} s ({'in a' if saved else 'in no'} checkpoint), and did it again")
             since = None
-
-
-def unsettled_end(view, before, after):
-    """A failover took back the end of a backfill before that counted as finished. The ranges before the last still count."""
-    limit = redone_after_a_failover(view, before)
-    for place, ((_, earlier), (_, migration)) in enumerate(zip(after, after[1:]), 1):
-        if is_read_on(earlier, view):
-            after = after[:place]
-            break
-        if migration.get("generation") not in (None, earlier.get("generation")):
-            limit = max(limit, redone_after_a_failover(view, before + after[:place]))
-    redone = work_of(after[-1][1], view, "rows_redone")
-    return redone <= limit, before[-1][0], f"lost the end of the backfill of {view}, and redid {redone - limit} rows more than its last range"
-
-
-def is_saved(view, finished, migration):
-    """Whether a checkpoint has the backfill that was shown `finished`. One from before its end has a few rows too, of live writes."""
-    return work_of(migration, view + "_sum", "rows_read", saved_only=True) > 0 or (
-        work_of(migration, view, "rows_read", saved_only=True) >= work_of(finished, view, "rows_read")
-        and 2 * work_of(migration, view, "rows_written", saved_only=True) > work_of(finished, view, "rows_written"))
+        elif since is None and is_read_on(migration, view):
+            since, lost_before = at, earlier_loss(view, seen[:place + 1]) if has_two else {}
 
 
 def is_read_on(migration, view):
@@ -77,17 +50,7 @@ def earlier_loss(view, seen):
     before = [(at, migration) for at, migration in seen if migration.get("generation") != generation]
     if not before or work_of(seen[-1][1], view, "rows_redone") <= work_of(before[-1][1], view, "rows_redone"):
         return {}
-    return {generation: redone_after_a_failover(view, before)}
-
-
-def redone_after_a_failover(view, seen):
-    """What `rows_redone` comes to once the view has read its last range again. That was lost with the last generation that read any row."""
-    reading = seen[0][1]
-    for (_, earlier), (_, migration) in zip(seen, seen[1:]):
-        if work_of(migration, view, "rows_read") > work_of(earlier, view, "rows_read"):
-            reading = migration
-    end = max(place for place, (_, migration) in enumerate(seen, 1) if migration.get("generation") == reading.get("generation"))
-    return redone_after_a_loss(view, seen[:end], min(RANGE_SECONDS, SETTLED_SECONDS + longest_unsaved(view, seen[:end])))
+    return {generation: redone_after_a_loss(view, before, min(RANGE_SECONDS, SETTLED_SECONDS + longest_unsaved(view, before)))}
 
 
 def longest_unsaved(view, seen):

@@ -5,11 +5,13 @@ import dev.shunt.engine.build.ScanCount;
 import dev.shunt.engine.build.ScanId;
 import dev.shunt.planner.Plan;
 import dev.shunt.topology.NodeId;
+import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
  * @param rowsRescannedByFill those of the scanned rows that a backfill read again, as a failover had lost its work
  * @param diskBytesByNode the most that the migration's runs have taken of each disk at any checkpoint
  * @param rowsReachedByScan the furthest that each backfill has come in each of its sources, saved or not
+ * @param reads which of the scanned rows a failover would keep. Without it, all count as kept
  */
 public record FillProgress(
         long migration,
@@ -30,7 +33,8 @@ public record FillProgress(
         Map<Integer, Long> rowsRescannedByFill,
         Map<Integer, Long> rowsWrittenByStore,
         Map<NodeId, Long> diskBytesByNode,
-        Map<ScanId, Long> rowsReachedByScan) {
+        Map<ScanId, Long> rowsReachedByScan,
+        @Since(Step.RecordScans.LEVEL) Optional<ReadCounts> reads) {
     public FillProgress(
             long migration,
             boolean undoing,
@@ -47,7 +51,8 @@ public record FillProgress(
                 rowsRescannedByFill,
                 rowsWrittenByStore,
                 diskBytesByNode,
-                Map.of());
+                Map.of(),
+                Optional.empty());
     }
 
     public static FillProgress none(long migration) {
@@ -68,12 +73,21 @@ public record FillProgress(
                 rowsRescannedByFill,
                 rowsWrittenByStore,
                 diskBytesByNode,
-                rowsReachedByScan);
+                rowsReachedByScan,
+                reads);
     }
 
     FillProgress turnedBack() {
         return new FillProgress(
-                migration, true, false, rowsScannedByFill, rowsRescannedByFill, rowsWrittenByStore, diskBytesByNode);
+                migration,
+                true,
+                false,
+                rowsScannedByFill,
+                rowsRescannedByFill,
+                rowsWrittenByStore,
+                diskBytesByNode,
+                Map.of(),
+                reads);
     }
 
     /** One for each migration. What a migration did on its way forward is dropped once it has turned back. */
@@ -94,15 +108,54 @@ public record FillProgress(
                 rowsRescannedByFill,
                 rowsWrittenByStore,
                 diskBytes,
-                rowsReachedByScan);
+                rowsReachedByScan,
+                reads);
+    }
+
+    /** Adds the part of an epoch's progress that no failover undoes. */
+    FillProgress afterReading(FillProgress epoch) {
+        ReadCounts before = counts();
+        return new FillProgress(
+                migration,
+                undoing,
+                finished,
+                rowsScannedByFill,
+                sum(rowsRescannedByFill, epoch.rowsRescannedByFill),
+                rowsWrittenByStore,
+                diskBytesByNode,
+                most(rowsReachedByScan, epoch.rowsReachedByScan),
+                Optional.of(new ReadCounts(
+                        sum(before.allByFill(), epoch.rowsScannedByFill), before.keptByFill(), before.openByFill())));
+    }
+
+    /** The other part of an epoch's progress. */
+    public FillProgress forACheckpoint(ReadCounts saved) {
+        return new FillProgress(
+                migration,
+                undoing,
+                finished,
+                rowsScannedByFill,
+                Map.of(),
+                rowsWrittenByStore,
+                diskBytesByNode,
+                Map.of(),
+                Optional.of(saved));
+    }
+
+    /** What had been read when the last checkpoint was cut, and that one may not hold. */
+    Optional<FillProgress> unsaved() {
+        return reads.map(ReadCounts::openByFill)
+                .filter(open -> !open.isEmpty())
+                .map(open -> new FillProgress(migration, undoing, false, open, Map.of(), Map.of(), Map.of()));
     }
 
     List<TableWork> byTable(Plan plan) {
+        Map<Integer, Long> read = rowsReadByFill();
         var work = new ArrayList<TableWork>();
         plan.work()
                 .forEach((name, share) -> work.add(new TableWork(
                         name,
-                        total(rowsScannedByFill, share.fills()),
+                        total(read, share.fills()),
                         share.stores().stream()
                                 .mapToLong(store -> rowsWrittenByStore.getOrDefault(store.number(), 0L))
                                 .sum(),
@@ -125,7 +178,7 @@ public record FillProgress(
         work.removeIf(table -> table.name().equals(view));
         work.add(new TableWork(
                 view,
-                total(rowsScannedByFill, fills),
+                total(rowsReadByFill(), fills),
                 total(rowsWrittenByStore, stores),
                 total(rowsRescannedByFill, fills)));
         return work;
@@ -137,9 +190,18 @@ public record FillProgress(
                 .sum();
     }
 
-    /** How far a fill has ever come. Whatever it scans after a failover, up to so many rows, it scans again. */
-    public long rowsScannedOnce(int fill) {
-        return rowsScannedByFill.getOrDefault(fill, 0L) - rowsRescannedByFill.getOrDefault(fill, 0L);
+    /** Until the end, a row counts when it is kept, and each time that it is read again. So no failover lowers this. */
+    private Map<Integer, Long> rowsReadByFill() {
+        Map<Integer, Long> known = sum(counts().keptByFill(), rowsRescannedByFill);
+        return finished ? most(known, counts().allByFill()) : known;
+    }
+
+    private ReadCounts counts() {
+        return reads.orElseGet(() -> {
+            var once = new TreeMap<>(rowsScannedByFill);
+            once.replaceAll((fill, rows) -> rows - rowsRescannedByFill.getOrDefault(fill, 0L));
+            return new ReadCounts(rowsScannedByFill, once, Map.of());
+        });
     }
 
     /** On the fullest node. */
@@ -159,7 +221,11 @@ public record FillProgress(
                 sum(rowsRescannedByFill, later.rowsRescannedByFill),
                 sum(rowsWrittenByStore, later.rowsWrittenByStore),
                 most(diskBytesByNode, later.diskBytesByNode),
-                most(rowsReachedByScan, later.rowsReachedByScan));
+                most(rowsReachedByScan, later.rowsReachedByScan),
+                later.reads
+                        .map(more -> new ReadCounts(
+                                counts().allByFill(), sum(counts().keptByFill(), more.keptByFill()), more.openByFill()))
+                        .or(() -> reads));
     }
 
     public FillProgress at(Map<ScanId, ScanCount> scans) {
@@ -173,7 +239,8 @@ public record FillProgress(
                 rowsRescannedByFill,
                 rowsWrittenByStore,
                 diskBytesByNode,
-                most(rowsReachedByScan, reached));
+                most(rowsReachedByScan, reached),
+                reads);
     }
 
     public long rowsReached(ScanId scan) {

@@ -27,6 +27,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -386,11 +387,19 @@ public record Journal(
                 .map(current -> with(current.with(current.progress().unfinished())));
     }
 
-    Journal progressed(FillProgress progress) {
+    Journal progressed(FillProgress saved) {
+        return progressed(saved, FillProgress::then);
+    }
+
+    Journal scanned(FillProgress epoch) {
+        return progressed(epoch, FillProgress::afterReading);
+    }
+
+    private Journal progressed(FillProgress progress, BinaryOperator<FillProgress> add) {
         return beforeSwap(progress.migration())
                 .filter(current -> (current.phase() != Phase.HELD || current.isHeldButBehind())
                         && current.progress().isOfSameFills(progress))
-                .map(current -> with(current.with(current.progress().then(progress))))
+                .map(current -> with(current.with(add.apply(current.progress(), progress))))
                 .orElse(this);
     }
 

@@ -565,6 +565,8 @@ public final class Ledger implements LogApplier {
                 yield Verdict.APPLIED;
             }
             case Step.RecordCheckpoint step -> moveTo(state.record(step));
+            case Step.RecordScans(FillProgress progress) ->
+                moveTo(Optional.of(state.journalled(journal.scanned(progress))));
             case Step.Publish step -> moveTo(state.publish(step));
             case Step.Enqueue(QueuedMigration queued) ->
                 moveTo(journal.enqueue(queued).map(state::journalled));

@@ -175,8 +175,11 @@ public record RunningMigration(
         return report(nowMillis, List.of());
     }
 
-    /** {@code unsaved} is what only the coordinator knows: how far the fills have come since the last checkpoint. */
-    public MigrationReport report(long nowMillis, List<FillProgress> unsaved) {
+    public MigrationReport reportWithUnsaved(long nowMillis) {
+        return report(nowMillis, progress.unsaved().map(this::byTable).orElse(List.of()));
+    }
+
+    private MigrationReport report(long nowMillis, List<TableWork> unsaved) {
         return report(
                 phase(),
                 undoneBecause()
@@ -186,11 +189,7 @@ public record RunningMigration(
                                         ? "it is catching up with a heavy write, and cannot be read until then"
                                         : ""),
                 nowMillis,
-                unsaved.stream()
-                        .filter(more -> progress.isOfSameFills(more) && !progress.finished())
-                        .findFirst()
-                        .map(this::byTable)
-                        .orElse(List.of()));
+                unsaved);
     }
 
     private List<TableWork> byTable(FillProgress done) {

@@ -101,6 +101,12 @@ public sealed interface Step {
 
     record RecordCheckpoint(Checkpoint checkpoint, List<FillProgress> progress, long atMillis) implements Step {}
 
+    /** Notes how far a migration's scans have come, and what they have read again, whether or not a checkpoint will hold it. */
+    @Since(RecordScans.LEVEL)
+    record RecordScans(FillProgress progress) implements Step {
+        public static final int LEVEL = 5;
+    }
+
     record Publish(Publication publication, long atMillis) implements Step {}
 
     /** Puts a request in the queue, or notes what a queued one would do now that it has been planned again. */

@@ -59,10 +59,10 @@ class BufferedWritesTest implements Observer {
         start(Definition.PLAIN);
         MigrationReport begun = begin(Change.GREEN.target());
 
-        for (int write = 0; count(Step.FallBehind.class) < 2; write++) {
-            assertThat(write).isLessThan(10);
+        for (int write = 1; write <= 2; write++) {
             writeDuringTheBackfill(this::isBuilt);
             awaitTheEndOfTheTry();
+            assertThat(count(Step.FallBehind.class)).isEqualTo(write);
         }
         writeDuringTheBackfill(store -> !journal().running().isEmpty() && isBuilt(store));
         world.runUntil(

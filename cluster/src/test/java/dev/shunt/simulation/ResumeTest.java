@@ -14,7 +14,6 @@ import dev.shunt.simulation.EveryStepTest.Fault;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -30,7 +29,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new generation keeps what a backfill has finished. The audits compare every read with the model throughout. */
 class ResumeTest {
@@ -164,6 +162,7 @@ class ResumeTest {
                 .filteredOn(work -> work.name().equals("by_customer"))
                 .singleElement()
                 .returns(more - restOfSecondPass, TableWork::rowsRedone);
+        assertThat(redone(report)).as("of all views").isEqualTo(more - restOfSecondPass);
     }
 
     /** The next coordinator has only the journal to go by. A checkpoint in the midst of a range counts rows that it does not keep. */
@@ -188,7 +187,6 @@ class ResumeTest {
     }
 
     @Test
-    @ExpectedToFail("A12: if the coordinator dies, history misses the redone rows that no checkpoint had counted")
     void historyCountsTheRowsThatWereReadAgainAfterTheCoordinatorDied() {
         Rehearsal calm = longScan(1, 1_000);
         calm.cluster.traffic.stop();
@@ -209,9 +207,6 @@ class ResumeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The status shows a backfill's rows as read before a checkpoint has them",
-            withExceptions = BrokenPromise.class)
     void aBackfillThatHasShownAsFinishedForSecondsIsNotDoneAgain() {
         Rehearsal rehearsal = longScan(1, 200);
         SimulatedCluster cluster = rehearsal.cluster;
@@ -239,9 +234,6 @@ class ResumeTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only checkpoints save a backfill's ranges, so failovers a few seconds apart lose all its progress",
-            withExceptions = BrokenPromise.class)
     void aBackfillKeepsSomeProgressThroughFailoversAFewSecondsApart() {
         Rehearsal calm = longScan(1, 1_000);
         calm.cluster.traffic.stop();
@@ -267,6 +259,70 @@ class ResumeTest {
         promised(() -> assertThat(struck.rowsScanned() - calm.rowsScanned())
                 .as("rows read again, of %d", amongFailovers)
                 .isLessThan(amongFailovers / 2));
+    }
+
+    @Test
+    void historyCountsARowEachTimeThatItIsReadAgain() {
+        Rehearsal calm = longScan(1, 1_000);
+        calm.cluster.traffic.stop();
+        calm.migrate(Change.IN_PLACE.target());
+        Rehearsal struck = longScan(1, 1_000);
+        struck.cluster.traffic.stop();
+        var migration = struck.cluster.operator.migrate(Change.IN_PLACE.target());
+
+        for (int failovers = 0; failovers < 3; failovers++) {
+            long from = struck.rowsScanned();
+            struck.world.runUntil("a scan", Calm.PATIENCE, () -> struck.rowsScanned() > from);
+            Ambush crash = Ambush.lay(struck.cluster, MigrationStep.CUT, Ambush.Moment.BEFORE, caught -> {
+                struck.cluster.crash(caught.coordinator());
+                struck.world.after(ofMillis(500), () -> struck.cluster.revive(caught.coordinator()));
+            });
+            struck.world.runUntil("a crash", Calm.PATIENCE, crash::hasSprung);
+        }
+        MigrationReport report = struck.await(migration).orElseThrow();
+
+        assertThat(redone(report)).isPositive().isEqualTo(struck.rowsScanned() - calm.rowsScanned());
+        assertThat(scanned(report)).isEqualTo(struck.rowsScanned());
+    }
+
+    @Test
+    void rowsOfARangeThatWasOpenAtACheckpointAreNotShownAsSaved() {
+        Rehearsal calm = longScan(1, 1_000);
+        calm.cluster.traffic.stop();
+        calm.migrate(Change.IN_PLACE.target());
+        Rehearsal struck = longScan(1, 1_000);
+        struck.cluster.traffic.stop();
+        var migration = struck.cluster.operator.migrate(Change.IN_PLACE.target());
+        struck.world.runUntil("half of the scan", Calm.PATIENCE, () -> struck.rowsSaved() > 500);
+        long shown =
+                scanned(struck.cluster.state().journal().running().getFirst().report(0));
+        long before = struck.rowsScanned();
+
+        for (var node : struck.cluster.nodes()) {
+            struck.cluster.cutPower(node);
+            struck.world.after(ofMillis(500), () -> struck.cluster.revive(node));
+        }
+        struck.await(migration);
+
+        assertThat(shown).isPositive().isLessThanOrEqualTo(calm.rowsScanned() - (struck.rowsScanned() - before));
+    }
+
+    @Test
+    void scansWaitForACheckpointThatIsTenSecondsLate() {
+        Rehearsal rehearsal = longScan(1, 3_000);
+        rehearsal.cluster.traffic.stop();
+        var migration = rehearsal.cluster.operator.migrate(Change.IN_PLACE.target());
+        rehearsal.cluster.network.chargeFor(
+                request -> request instanceof ToWorker.AwaitCheckpoint ? ofSeconds(20) : Duration.ZERO);
+        rehearsal.world.runUntil("a scan", Calm.PATIENCE, () -> rehearsal.rowsScanned() > 0);
+        rehearsal.world.runFor(ofSeconds(12));
+        long atThePause = rehearsal.rowsScanned();
+
+        rehearsal.world.runFor(ofSeconds(4));
+        assertThat(rehearsal.rowsScanned()).isEqualTo(atThePause);
+
+        rehearsal.cluster.network.chargeFor(_ -> Duration.ZERO);
+        assertThat(scanned(rehearsal.await(migration).orElseThrow())).isGreaterThan(atThePause);
     }
 
     private static long scanned(MigrationReport report) {

@@ -6,14 +6,13 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * The times are the coordinator's, and only for show. The counts stop when a version is held.
  *
  * @param detail why it was rolled back or refused
  * @param work what checkpoints hold
- * @param unsavedWork what has been done since, and would be done again after a failover
+ * @param unsavedWork what else had been read when the last checkpoint was cut, and may be read again after a failover
  * @param diskBytes what the fullest node has saved for the stores that it writes
  * @param hold whether it was to be held
  * @param commit the git commit that its author's folder was at, with "-dirty" after it if that had other changes
@@ -86,9 +85,9 @@ public record MigrationReport(
         return passed;
     }
 
-    /** Read and written, saved or not, for the tables and views whose names pass the test. */
+    /** Read and written, as far as that is saved, for the tables and views whose names pass the test. */
     public long rowsDone(Predicate<String> names) {
-        return Stream.concat(work.stream(), unsavedWork.stream())
+        return work.stream()
                 .filter(table -> names.test(table.name()))
                 .mapToLong(table -> table.rowsRead() + table.rowsWritten())
                 .sum();

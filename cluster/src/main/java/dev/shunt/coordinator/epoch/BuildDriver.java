@@ -26,29 +26,26 @@ import java.util.stream.Collectors;
 final class BuildDriver {
     private static final Duration GRANT_INTERVAL = Duration.ofMillis(15);
 
-    /** What a failover may cost a scan, besides the time in which a checkpoint is saved. */
-    private static final Duration RANGE = Duration.ofSeconds(1);
-
     /** What stages that follow each other quickly may add to the lag. */
     private static final Duration GAP = Duration.ofMillis(350);
 
     private final LeaderTerm term;
     private final GenerationWorkers workers;
     private final BuildPace pace;
+    private final OpenRanges ranges;
     private final Map<NodeId, BuildStatus> statuses = new TreeMap<>();
     private final Set<NodeId> watched = new HashSet<>();
     private final Map<Long, Optional<Integer>> firstFills = new TreeMap<>();
     private BuildStatus agreed = BuildStatus.UNKNOWN;
     private BuildOrder lastOrder = BuildOrder.NONE;
+    private Set<BackfillId> running = Set.of();
     private long epochs;
     private boolean granting;
-    /** When each running backfill began its open range. */
-    private final Map<BackfillId, Duration> rangesFrom = new TreeMap<>();
-
     private Duration advancedAt;
     private Duration wroteAt;
 
-    BuildDriver(LeaderTerm term, GenerationWorkers workers, BuildPace pace) {
+    BuildDriver(LeaderTerm term, GenerationWorkers workers, BuildPace pace, OpenRanges ranges) {
+        this.ranges = ranges;
         this.term = term;
         this.workers = workers;
         this.pace = pace;
@@ -68,9 +65,7 @@ final class BuildDriver {
     }
 
     private Set<BackfillId> dueRanges() {
-        var due = new TreeSet<>(rangesFrom.keySet());
-        due.removeIf(backfill -> term.loop().since(rangesFrom.get(backfill)).compareTo(RANGE) < 0);
-        return due;
+        return ranges.due(term.loop().now());
     }
 
     /**
@@ -79,7 +74,7 @@ final class BuildDriver {
      */
     boolean wantsAGap() {
         return !pace.holdsScansBack()
-                && term.loop().since(advancedAt).compareTo(RANGE) < 0
+                && term.loop().since(advancedAt).compareTo(OpenRanges.RANGE) < 0
                 && term.loop().since(wroteAt).compareTo(GAP) < 0;
     }
 
@@ -98,8 +93,6 @@ final class BuildDriver {
         epochs++;
         watched.clear();
         lastOrder = order;
-        order.closingRanges()
-                .forEach(backfill -> rangesFrom.put(backfill, term.loop().now()));
     }
 
     /** @param reports in the order of the nodes */
@@ -111,9 +104,8 @@ final class BuildDriver {
         agree();
         Duration now = term.loop().now();
         wroteAt = hadWrites ? now : wroteAt;
-        advancedAt = rangesFrom.keySet().containsAll(agreed.running()) ? advancedAt : now;
-        rangesFrom.keySet().retainAll(agreed.running());
-        agreed.running().forEach(backfill -> rangesFrom.putIfAbsent(backfill, now));
+        advancedAt = running.containsAll(agreed.running()) ? advancedAt : now;
+        running = agreed.running();
     }
 
     /** The coordinator reviews all after each reply, which brings the next call. */

@@ -16,7 +16,6 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.SortedSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,6 +40,7 @@ final class Checkpointer {
     private final GenerationWorkers workers;
     private final ReplayDebt debt;
     private final CatchUps catchUps;
+    private final ScanWindow scanWindow;
     private final CheckpointCopies copies;
     private boolean saving;
     private boolean onOneHost;
@@ -54,11 +54,15 @@ final class Checkpointer {
     private Duration workedAt = Duration.ZERO;
     private double pressureAfterEpoch;
     private List<FillProgress> progress = List.of();
-    private Optional<Cut> lastCut = Optional.empty();
 
-    private record Cut(CheckpointId parent, List<FillProgress> progress) {}
-
-    Checkpointer(LeaderTerm term, Roster roster, GenerationWorkers workers, ReplayDebt debt, CatchUps catchUps) {
+    Checkpointer(
+            LeaderTerm term,
+            Roster roster,
+            GenerationWorkers workers,
+            ReplayDebt debt,
+            CatchUps catchUps,
+            ScanWindow scanWindow) {
+        this.scanWindow = scanWindow;
         this.catchUps = catchUps;
         this.debt = debt;
         this.term = term;
@@ -85,15 +89,6 @@ final class Checkpointer {
 
     void progressed(FillProgress more) {
         progress = FillProgress.combine(progress, List.of(more));
-    }
-
-    /** What the fills have done beyond the checkpoint that is {@code recorded}, in the one being saved and since. */
-    List<FillProgress> progressSince(CheckpointId recorded) {
-        return FillProgress.combine(
-                lastCut.filter(cut -> cut.parent.equals(recorded))
-                        .map(Cut::progress)
-                        .orElse(List.of()),
-                progress);
     }
 
     /** The fullest node's share of the memory for unsaved changes. */
@@ -151,7 +146,7 @@ final class Checkpointer {
         // The ledger may already be in a successor's generation, whose files must not be forged.
         var id = new CheckpointId(after.generation(), parent.number() + 1);
         List<FillProgress> filled = progress;
-        lastCut = Optional.of(new Cut(parent, filled));
+        scanWindow.checkpointCut(term.loop().now());
         saving = true;
         debt.cut();
         cutAt = term.loop().now();
@@ -193,6 +188,7 @@ final class Checkpointer {
             LOG.debug("{} took {} ms", checkpoint, term.loop().since(cutAt).toMillis());
             roster.saved(checkpoint.id(), holders);
             saving = false;
+            scanWindow.checkpointRecorded(term.loop().now());
             debt.recorded();
             HoldLimits.enforce(term, catchUps, saved);
             pressureAfterEpoch = 0;

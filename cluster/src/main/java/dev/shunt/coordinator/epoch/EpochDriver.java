@@ -58,6 +58,7 @@ final class EpochDriver {
     private final Checkpointer checkpoints;
     private final Stamper stamper;
     private final Handover handover;
+    private final ScanProgress scans;
     private final DataflowSender dataflows;
     private final ReplayDebt debt = new ReplayDebt();
     private final LargeLoadFeed loadFeed;
@@ -115,9 +116,10 @@ final class EpochDriver {
         this.roster = roster;
         this.workers = workers;
         this.pace = pace;
-        checkpoints = new Checkpointer(term, roster, workers, debt, catchUps);
+        scans = new ScanProgress(term, workers);
+        checkpoints = new Checkpointer(term, roster, workers, debt, catchUps, scans.window());
         stamper = new Stamper(term);
-        handover = new Handover(term.loop(), checkpoints);
+        handover = new Handover(term.loop(), checkpoints, scans);
         dataflows = new DataflowSender(workers);
         loadFeed = new LargeLoadFeed(term, workers, pace);
         epoch = new EpochId(workers.generation().number(), 0);
@@ -174,8 +176,8 @@ final class EpochDriver {
                 : pace.timeFor(term.ledger().rowsAfter(point));
     }
 
-    List<FillProgress> progressSince(Checkpoint recorded) {
-        return checkpoints.progressSince(recorded.id());
+    boolean checkpointsKeepUp() {
+        return scans.window().checkpointsKeepUp(term.loop().now());
     }
 
     void review(boolean urgent) {
@@ -187,7 +189,9 @@ final class EpochDriver {
         }
         boolean paused = caughtUp && handover.pausesEpochs(hasBuildWork());
         if (epoch.number() > 0 && checkpoints.isDue(stamper.wantsACheckpoint())) {
-            stampOrCut();
+            if (scans.isLogged()) {
+                stampOrCut();
+            }
             return;
         }
         if (paused || checkpoints.pressure() >= 1 || checkpoints.isWorthWaitingFor()) {
@@ -325,6 +329,7 @@ final class EpochDriver {
         missing.forEach(build -> behind.addAll(build.fallBehind()));
         BuildOrder order = wanted.leavingBehind(behind);
         fills.ifPresent(driver -> driver.epochStarted(order));
+        scans.epochStarted(order);
         Duration startedAt = term.loop().now();
         epoch = epoch.next();
         failures.epochStarted(
@@ -387,7 +392,7 @@ final class EpochDriver {
             fills = builds.isEmpty()
                     ? Optional.empty()
                     : Optional.of(new BuildDriver(
-                            term, workers, pace.begin(builds, term.loop().now())));
+                            term, workers, pace.begin(builds, term.loop().now()), scans.ranges()));
         }
     }
 
@@ -482,6 +487,7 @@ final class EpochDriver {
         fills.ifPresent(driver -> driver.epochEnded(reports, !forFills));
         if (fills.filter(BuildDriver::hasFinishedAStep).isPresent()) {
             checkpoints.stepFinished();
+            scans.window().stepFinished();
         }
         if (!forFills) {
             debt.computed(took, pace.timeFor(writes.rows() - writes.largeLoadRows()));
@@ -499,14 +505,16 @@ final class EpochDriver {
     }
 
     private void trackBuilds(List<EpochReport> reports, Predicate<MigrationBuild> isWhole, List<RowFailure> failures) {
+        scans.epochEnded(reports);
         for (MigrationBuild build : builds) {
-            checkpoints.progressed(build.after(
+            FillProgress progress = build.after(
                     reports,
                     Optional.of(point).filter(_ -> isWhole.test(build)),
                     term.state().journal().live(),
                     failures,
                     reason -> workers.attempt(new Step.RollBack(
-                            build.migration(), reason, term.loop().wallMillis()))));
+                            build.migration(), reason, term.loop().wallMillis())));
+            checkpoints.progressed(scans.log(progress, build.fills()));
         }
     }
 

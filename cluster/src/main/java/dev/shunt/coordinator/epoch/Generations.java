@@ -8,7 +8,6 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.ClusterState;
-import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Generation;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
@@ -147,13 +146,13 @@ public final class Generations {
         return driver.workers().generation().leaders();
     }
 
-    /** The running migrations, with what this generation has done for them since the last checkpoint, and then the queued. */
+    /** The running migrations, and then the queued. Unsaved rows are not shown for long, or they would pass for finished. */
     public List<MigrationReport> migrations(ClusterState state) {
-        List<FillProgress> unsaved =
-                running.map(driver -> driver.progressSince(state.checkpoint())).orElse(List.of());
+        boolean showsUnsaved = running.filter(EpochDriver::checkpointsKeepUp).isPresent();
         long now = term.loop().wallMillis();
         return Stream.concat(
-                        state.journal().running().stream().map(current -> current.report(now, unsaved)),
+                        state.journal().running().stream()
+                                .map(current -> showsUnsaved ? current.reportWithUnsaved(now) : current.report(now)),
                         state.journal().queuedReports(now, term.ledger()::loadInTheWayOf).stream())
                 .toList();
     }

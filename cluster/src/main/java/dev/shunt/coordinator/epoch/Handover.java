@@ -1,14 +1,9 @@
 package dev.shunt.coordinator.epoch;
 
 import dev.shunt.engine.build.BuildOrder;
-import dev.shunt.engine.build.BuildStatus;
-import dev.shunt.engine.program.BackfillId;
 import dev.shunt.loop.EventLoop;
 import java.time.Duration;
-import java.util.Map;
 import java.util.Optional;
-import java.util.Set;
-import java.util.TreeMap;
 
 /**
  * Brings a generation to a checkpoint that holds all its work, so that the next has nothing to replay and no row to read again. Scans
@@ -16,21 +11,18 @@ import java.util.TreeMap;
  * second one, of what they did meanwhile. See journal/planned-handovers.md.
  */
 final class Handover {
-    /** The first may have been closed before the scans stopped. */
-    private static final int RANGES_TO_SAVE = 2;
-
     /** By which a pause may outlast what was allowed, before the epochs go on instead. */
     private static final Duration OVERRUN = Duration.ofMillis(500);
 
     private final EventLoop loop;
     private final Checkpointer checkpoints;
-    private final Map<BackfillId, Integer> unsavedRanges = new TreeMap<>();
+    private final ScanProgress scans;
     private Optional<Duration> allowedPause = Optional.empty();
     private Optional<Duration> pausedAt = Optional.empty();
-    private boolean scansArePaused;
     private boolean hasSeenASave;
 
-    Handover(EventLoop loop, Checkpointer checkpoints) {
+    Handover(EventLoop loop, Checkpointer checkpoints, ScanProgress scans) {
+        this.scans = scans;
         this.loop = loop;
         this.checkpoints = checkpoints;
     }
@@ -64,7 +56,7 @@ final class Handover {
             callOff();
         } else if (allowedPause.isPresent()
                 && pausedAt.isEmpty()
-                && (!building || (scansArePaused && unsavedRanges.isEmpty()))) {
+                && (!building || scans.ranges().areEmpty())) {
             hasSeenASave |= checkpoints.isSaving();
             if (checkpoints.holdEverything() || (hasSeenASave && !checkpoints.isSaving())) {
                 pausedAt = Optional.of(loop.now());
@@ -76,29 +68,23 @@ final class Handover {
 
     /** Whether the scans have yet to be told to stop, or to go on. */
     boolean needsEpoch() {
-        return scansArePaused != allowedPause.isPresent();
+        return scans.ranges().scansArePaused() != pausesScans();
+    }
+
+    private boolean pausesScans() {
+        return allowedPause.isPresent() || scans.window().isFull(loop.now());
     }
 
     /** For an epoch that starts now. */
     BuildOrder amend(BuildOrder order) {
-        BuildStatus agreed = order.agreed();
-        if (needsEpoch()) {
-            scansArePaused = !scansArePaused;
-            agreed.running().forEach(backfill -> unsavedRanges.put(backfill, RANGES_TO_SAVE));
-        } else {
-            agreed.endedRanges()
-                    .forEach(backfill ->
-                            unsavedRanges.computeIfPresent(backfill, (_, left) -> left > 1 ? left - 1 : null));
-        }
-        if (!scansArePaused) {
+        if (!pausesScans()) {
             return order;
         }
-        unsavedRanges.keySet().retainAll(agreed.running());
-        unsavedRanges.keySet().removeAll(agreed.computed());
+        boolean savesAtOnce = allowedPause.isPresent() && !scans.ranges().areEmpty();
         return new BuildOrder(
-                agreed,
+                order.agreed(),
                 order.scans().pausing(),
                 order.advances(),
-                unsavedRanges.isEmpty() ? Set.of() : agreed.running());
+                savesAtOnce ? order.agreed().running() : order.closingRanges());
     }
 }

@@ -82,6 +82,10 @@ final class MigrationBuild {
         return running.migration().id() == migration() && running.isUndoing() == atStart.isUndoing();
     }
 
+    Set<Integer> fills() {
+        return fills;
+    }
+
     /** Empty for a hold that has nothing to build. */
     Optional<Integer> firstFill() {
         return fills.stream().min(Integer::compare);

@@ -98,6 +98,10 @@ final class ScanTask implements BuildTask {
 
     private boolean advance() {
         if (rows == null) {
+            // The step may have waited for a thread since before the pause.
+            if (builder.scansArePaused) {
+                return true;
+            }
             takePiece();
         }
         long startedAt = limit.meter().processorNanos();

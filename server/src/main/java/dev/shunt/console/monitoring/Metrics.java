@@ -169,7 +169,11 @@ public final class Metrics {
                                 .count());
         running.ifPresent(report -> {
             long expected = report.estimate().rowsRead() + report.estimate().rowsWritten();
-            sheet.gauge("migration_done_rows", "Rows that it has read and written.", report.rowsDone(_ -> true));
+            long unsaved = report.unsavedWork().stream()
+                    .mapToLong(work -> work.rowsRead() + work.rowsWritten())
+                    .sum();
+            sheet.gauge(
+                    "migration_done_rows", "Rows that it has read and written.", report.rowsDone(_ -> true) + unsaved);
             sheet.gauge("migration_estimated_rows", "Rows that it was expected to.", expected);
             sheet.gauge("migration_elapsed_seconds", "How long it has worked.", report.elapsedMillis() / 1000.0);
             sheet.gauge(
