@@ -36,3 +36,8 @@ S2-1's case in `DebeziumCatalogIT` is now `aColumnOfARareTypeSettlesADoubtAsAnyO
 
 **Cost.** A source that follows a refused type stops at the upgrade until that column is local. PostGIS and pgvector are refused as we had neither to try. A round that has resumed reads some rows twice.
 A key of a `SET`, or of an `ENUM` with a quote or a rare letter, is ordered by its text, so each range sorts the table.
+
+## Over 500 rejected rows
+Only 500 stale keys are kept. Beyond that every row counted as rejected, so the comparison excused all. Now it excuses just those that are still unreadable at the origin, and stops at any other difference.
+Without a key, rows that only Shunt has are still excused, as deletions are rejected there, and each excuses one that it lacks.
+The cost is a stop for a row that really was rejected but could be read now, as after an update that left out a large value. `ComparedRowsTest.soManyExcuseOnlyTheRowsThatWouldStillBeRejected` shows it.

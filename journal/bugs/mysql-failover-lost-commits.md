@@ -7,8 +7,11 @@
 **Cause.** The new server numbers its commits under its own UUID, so no number went back. The comparison saw that the origin lacked a landed GTID, took it for a replica that is behind, and never judged again.
 
 **Fix.** Another server at the address begins another run, and each run first asks whether the origin has all that has landed. If not, the source stops. If it is the same server as before, it is `retrying`,
-as MySQL sends a transaction a moment before it counts it. A server is now known by its UUID too, as a clone can have the same `server_id`. Tagged GTIDs are read, and places from before GTIDs were turned on no longer count.
+as MySQL sends a transaction a moment before it counts it. A server is now known by its UUID too, as a clone can have the same `server_id`.
+Two more things made the origin seem behind for ever, and so disarmed the comparison: a tagged GTID (S3-8), and after a failover the places from before GTIDs were turned on. Both are mended, with no test in the build.
 
-**Cost.** One query at each start. A login that names a lagging replica stops the source for 30 s at a start.
+That first fix missed the usual timing, as a second independent test (model-run) showed: the lost commit is in Kafka, and has not landed yet. So `LostCommits` now asks before each transaction lands too.
 
-**Test.** `DebeziumOrderIT.aServerThatLacksATransactionWhichHasLandedStopsTheSource`.
+**Cost.** One query for each transaction while the source keeps up, and few in a backlog. A login that names a replica which lags by over 2 s stops the source for 30 s.
+
+**Tests.** `DebeziumOrderIT.aServerThatLacksATransactionWhichHasLandedStopsTheSource` and `oneThatItLacksAndThatIsStillInKafkaNeverLands`.

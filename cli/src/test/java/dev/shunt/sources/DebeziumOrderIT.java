@@ -694,7 +694,7 @@ class DebeziumOrderIT {
                 {"op":"%s","after":{"id":%d,"v":"x"},"source":{"file":"binlog.000001","pos":%d,"gtid":%s},"transaction":%s}""";
         String block = "{\"id\":\"%s\",\"data_collection_order\":1}";
         String first = "file=binlog.000001,pos=200";
-        String second = "3e11fa47-71ca-11e1-9e33-c80aa9429562:7";
+        String second = ScriptedOrigin.GTIDS + 7;
         useMySql();
         followAfterASnapshot();
         for (int run = 0; run < 2; run++) {
@@ -715,19 +715,28 @@ class DebeziumOrderIT {
 
     @Test
     void aServerThatLacksATransactionWhichHasLandedStopsTheSource() throws Exception {
-        String gtid = "3e11fa47-71ca-11e1-9e33-c80aa9429562:7";
         useMySql();
         followAfterASnapshot();
-        send("b", 0, 2, """
-                {"op":"c","after":{"id":2,"v":"x"},"source":{"pos":1},"transaction":{"id":"%s","data_collection_order":1}}""".formatted(gtid));
-        boundary("END", gtid, "b", 1);
-        awaitRows("a 1 old", "b 1 old", "b 2 x");
+        insertUnderGtid(7);
+        awaitRows("a 1 old", "b 1 old", "b 7 x");
 
         // A failover ends the run too.
         rig.declare(Map.of());
+        origin.haveGtids(6);
         follow("a", "b");
 
         rig.await("source", State.STOPPED, "as after a failover that lost commits");
+    }
+
+    @Test
+    void oneThatItLacksAndThatIsStillInKafkaNeverLands() throws Exception {
+        useMySql();
+        followAfterASnapshot();
+        insertUnderGtid(8);
+        insertUnderGtid(9);
+
+        rig.await("source", State.STOPPED, "as after a failover that lost commits");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old", "b 8 x");
     }
 
     @Test
@@ -757,7 +766,7 @@ class DebeziumOrderIT {
         List<List<String>> events = origin.mysql.query("SHOW BINLOG EVENTS IN '%s'".formatted(snapshot.getFirst()));
         String inserted = place.formatted(events.get(events.size() - 2).get(1));
         long altered = ++clock;
-        send("b", 0, 2, logged(1, 1, 1, "c", 2, "y").replace("\"txId\"", inserted + "\"txId\""));
+        send("b", 0, 2, logged(1, 1, 1, "c", 2, "y").replace("\"pos\":1,", inserted));
         end(1, "b", 1);
         eventually(() -> assertThat(rig.status("source"))
                 .matches(status -> status.changes() > 2 || status.detail().contains("DDL")));
@@ -887,6 +896,13 @@ class DebeziumOrderIT {
         end(2, "b", 1);
         follow("a", "b");
         awaitRows("a 1 old", "b 1 x");
+    }
+
+    private void insertUnderGtid(int number) throws Exception {
+        String gtid = ScriptedOrigin.GTIDS + number;
+        send("b", 0, number, """
+                {"op":"c","after":{"id":%d,"v":"x"},"source":{"pos":1},"transaction":{"id":"%s","data_collection_order":1}}""".formatted(number, gtid));
+        boundary("END", gtid, "b", 1);
     }
 
     private void stallAtAnEmptiedPartition() throws Exception {
@@ -1076,7 +1092,12 @@ class DebeziumOrderIT {
         send(table, partition, id, logged(transaction, order, order, operation, id, v));
     }
 
-    private static String logged(int transaction, int order, int lsn, String operation, int id, String v) {
+    private String logged(int transaction, int order, int lsn, String operation, int id, String v) {
+        if (origin.isMySql()) {
+            return """
+                    {"op":"%3$s","after":{"id":%4$d,"v":"%5$s"},"source":{"pos":1,"ts_ms":%1$d0000},
+                    "transaction":{"id":"file=binlog.000001,pos=%1$d","data_collection_order":%2$d}}""".formatted(transaction, order, operation, id, v);
+        }
         return """
                 {"op":"%4$s","after":{"id":%5$d,"v":"%6$s"},"transaction":{"id":"%1$d:%3$d","data_collection_order":%2$d},
                 "source":{"txId":%1$d,"lsn":%3$d,"sequence":"[\\"%7$d\\",\\"%3$d\\"]","ts_ms":%1$d0000}}""".formatted(transaction, order, lsn, operation, id, v, 100 * (transaction - 1));
@@ -1099,7 +1120,10 @@ class DebeziumOrderIT {
 
     /** {@code counts} are tables, each followed by its number of changes. */
     private void end(int transaction, Object... counts) throws Exception {
-        boundary("END", transaction + ":" + 100 * transaction, counts);
+        boundary(
+                "END",
+                origin.isMySql() ? "file=binlog.000001,pos=" + transaction : transaction + ":" + 100 * transaction,
+                counts);
     }
 
     private void boundary(String status, String id, Object... counts) throws Exception {

@@ -16,6 +16,8 @@ import java.util.stream.Collectors;
  * before that is sent, and PostgreSQL names the made-up places as the end of its log.
  */
 final class ScriptedOrigin implements AutoCloseable {
+    static final String GTIDS = "3e11fa47-71ca-11e1-9e33-c80aa9429562:";
+
     private static final List<String> TABLES = List.of("a", "b", "k");
 
     final MySql mysql;
@@ -40,9 +42,19 @@ final class ScriptedOrigin implements AutoCloseable {
         return postgres.login();
     }
 
+    boolean isMySql() {
+        return isMySql;
+    }
+
     Map<String, String> useMySql() {
+        haveGtids(8);
         isMySql = true;
         return mysql.login();
+    }
+
+    /** MySQL then has just the first so many of {@link #GTIDS}, and all places in its first file. */
+    void haveGtids(int count) {
+        mysql.execute("RESET BINARY LOGS AND GTIDS TO 2; SET GLOBAL gtid_purged = '%s1-%d'".formatted(GTIDS, count));
     }
 
     void empty() {

@@ -69,7 +69,8 @@ final class SourceSoak {
                         + ACCOUNTS + ") SELECT i, 0 FROM s";
         postgres.execute(TABLES.formatted("pg", "MONEY") + accounts.formatted("pg"));
         mysql.execute("CREATE DATABASE public; USE public; SET cte_max_recursion_depth = 999999;"
-                + TABLES.formatted("my", "DECIMAL(9, 2)") + accounts.formatted("my"));
+                + TABLES.formatted("my", "DECIMAL(9, 2)") + "CREATE INDEX by_id ON my_offers (id);"
+                + accounts.formatted("my"));
         connect.connect("pg", postgres, Map.of());
         connect.connect("my", mysql);
         rig.cluster.apply(TABLES.formatted("pg", "NUMERIC(9, 2)") + TABLES.formatted("my", "NUMERIC(9, 2)"));
@@ -83,8 +84,8 @@ final class SourceSoak {
         long end = System.nanoTime() + time.toNanos();
         try (Connection first = postgres.connect();
                 Connection second = postgres.connect();
-                Connection third = mysql.connect();
-                Connection fourth = mysql.connect();
+                Connection third = withoutGapLocks(mysql.connect());
+                Connection fourth = withoutGapLocks(mysql.connect());
                 var _ = new Repeater(_ -> write(first, "pg", 0));
                 var _ = new Repeater(_ -> write(second, "pg", 1));
                 var _ = new Repeater(_ -> write(third, "my", 0));
@@ -113,6 +114,11 @@ final class SourceSoak {
                 }
             }
         }
+    }
+
+    private static Connection withoutGapLocks(Connection connection) throws SQLException {
+        connection.setTransactionIsolation(Connection.TRANSACTION_READ_COMMITTED);
+        return connection;
     }
 
     /** One writer has the even keys and one the odd, so their transactions overlap without deadlocks. */

@@ -5,9 +5,7 @@ import java.sql.SQLException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.Map;
 import java.util.Optional;
-import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Supplier;
 
 /** Compares committed rows with their origin's, round after round on a thread of its own, until it is closed or finds a reason to halt. */
@@ -20,8 +18,6 @@ public final class Comparison implements AutoCloseable {
     private final Supplier<StreamProgress> progress;
     private final int restPerWork;
     private final Thread thread;
-    /** By table. */
-    private final Map<String, String> uncompared = new ConcurrentSkipListMap<>();
 
     private volatile Optional<RuntimeException> end = Optional.empty();
     private volatile String obstacle = "";
@@ -40,8 +36,7 @@ public final class Comparison implements AutoCloseable {
         if (end.isPresent()) {
             throw end.get();
         }
-        return (uncompared.isEmpty() ? "" : "; not compared with the origin: " + String.join(", ", uncompared.values()))
-                + obstacle;
+        return obstacle;
     }
 
     /** Whether each table has been found equal. */
@@ -84,11 +79,7 @@ public final class Comparison implements AutoCloseable {
 
     private boolean compare(OriginTables.Table table, Waits waits) throws SQLException, InterruptedException {
         OriginRows there = tables.require(table, waits);
-        uncompared.compute(
-                table.rows().target().name(),
-                (name, _) -> table.rows().stale().isFull(table.rows().target().id())
-                        ? name + " (too many rejected rows)"
-                        : null);
+
         try {
             return tables.compare(table, there, waits);
         } catch (SqlException _) {

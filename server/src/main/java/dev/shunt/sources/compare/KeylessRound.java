@@ -56,9 +56,9 @@ final class KeylessRound {
             here.forEach(row -> count(counts, origin.digestOf(row), Reading.HERE_AFTER));
             long lacking = excess(counts, Reading.THERE, Reading.HERE_AFTER);
             int table = here.target().id();
-            // A rejected update leaves one row of each sort.
+            // A rejected update leaves one row of each sort, and a rejected insertion an unreadable one there.
             long excused = here.stale().isFull(table)
-                    ? Long.MAX_VALUE
+                    ? extra + entryOf(counts, OriginRows.UNREADABLE).getLong(offsetOf(Reading.THERE))
                     : here.stale().keys().getOrDefault(table, Set.of()).size();
             return Optional.of("%s has %d rows that are not at the origin, and lacks %d that are"
                             .formatted(here.target().name(), extra, lacking))
@@ -66,9 +66,14 @@ final class KeylessRound {
         }
     }
 
-    private static void count(ScratchMap counts, ByteBuffer digest, Reading reading) {
+    private static ByteBuffer entryOf(ScratchMap counts, ByteBuffer digest) {
         ByteBuffer entry = ByteBuffer.allocate(3 * Long.BYTES);
         Optional.ofNullable(counts.get(digest.array())).ifPresent(entry::put);
+        return entry;
+    }
+
+    private static void count(ScratchMap counts, ByteBuffer digest, Reading reading) {
+        ByteBuffer entry = entryOf(counts, digest);
         counts.put(
                 digest.array(),
                 entry.putLong(offsetOf(reading), entry.getLong(offsetOf(reading)) + 1)

@@ -27,7 +27,9 @@ import java.util.stream.IntStream;
 
 /** Reads one table at the origin, and puts its rows and those here into one form. */
 final class OriginRows {
-    private static final ByteBuffer UNREADABLE = ByteBuffer.allocate(1);
+    /** The digest of a row that would be rejected. */
+    static final ByteBuffer UNREADABLE = ByteBuffer.allocate(1);
+
     private static final int KEYS_IN_A_QUERY = 50;
 
     private final OriginServer server;
@@ -222,12 +224,15 @@ final class OriginRows {
                 int column = followed.get(at);
                 if (kindOf(column).isArray() && texts[at] != null && texts[at].startsWith("[")) {
                     throw new Unreadable(target.columns().get(column), "the array does not begin at 1");
+                } else if (texts[at] == null && target.columns().get(column).notNull()) {
+                    throw new Unreadable(target.columns().get(column), "it may not be NULL");
                 }
                 values[column] = texts[at] == null
                         ? null
                         : target.parse(column, forms.get(column).asSent().apply(texts[at]));
             }
-            return Optional.empty();
+            return Optional.of("the row is too large")
+                    .filter(_ -> RowCodec.encode(values).length > Write.MAX_ROW_BYTES);
         } catch (Unreadable why) {
             return Optional.of(why.getMessage());
         }

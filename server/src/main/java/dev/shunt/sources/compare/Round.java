@@ -161,12 +161,21 @@ final class Round {
                 .map(suspect ->
                         new Difference(suspect, Optional.ofNullable(here.get(suspect.key())), there.get(suspect)))
                 .filter(pair -> differsWhereUntouched(pair, watch))
+                .filter(pair -> !hasLostTrackOfRejects()
+                        || pair.there.flatMap(Row::whyUnreadable).isEmpty())
                 .toList();
+    }
+
+    /** Only a row that would still be rejected is then taken for one that was. */
+    private boolean hasLostTrackOfRejects() {
+        return landed.stale().isFull(landed.target().id());
     }
 
     /** The watch is asked last, as it hears of a change that mends a stale row before that commits. */
     private boolean isLeftAlone(Row suspect, KeyWatch watch) {
-        return !landed.stale().mayHold(landed.target().delete(suspect.keyRow().toArray()))
+        return (hasLostTrackOfRejects()
+                        || !landed.stale()
+                                .mayHold(landed.target().delete(suspect.keyRow().toArray())))
                 && (watch.isUntouched(suspect.key())
                         || !watch.untouchedColumnsOf(suspect.key()).isEmpty());
     }
@@ -202,7 +211,10 @@ final class Round {
                         found.there
                                 .flatMap(Row::whyUnreadable)
                                 .map(" (%s; change that value there)"::formatted)
-                                .orElse(""));
+                                .orElse(
+                                        hasLostTrackOfRejects()
+                                                ? " (too many rows were rejected to tell if this one was; mend their cause)"
+                                                : ""));
     }
 
     /** Such as {@code , in price, note}. */

@@ -44,6 +44,7 @@ final class OriginLook implements AutoCloseable {
     private Map<String, Place> comparedUpTo = new ConcurrentHashMap<>();
 
     private Optional<BinlogWatch> binlog = Optional.empty();
+    private Optional<LostCommits> lostCommits = Optional.empty();
     private Optional<StampWatch> stamps = Optional.empty();
     private Optional<Comparison> rounds = Optional.empty();
     private Optional<Comparison> ofAFill = Optional.empty();
@@ -69,24 +70,15 @@ final class OriginLook implements AutoCloseable {
                 boolean isReadAgain = tables.stream().anyMatch(OriginTable::isReadAgain);
                 var log = new Binlog(known.login());
                 binlog = Optional.of(new BinlogWatch(log, connector, tables, start.binlog.filter(_ -> !isReadAgain)));
-                requireNoLostCommits(log, start, landed);
+                lostCommits = Optional.of(new LostCommits(log, start.binlog));
+                requireAtOrigin(landed);
             }
         });
     }
 
-    /** A new primary numbers its commits under another UUID, so no record tells that it lacks some. Another server begins another run. */
-    private static void requireNoLostCommits(Binlog log, Seen start, StreamProgress landed) {
-        if (landed.isBeyond(log.endOfLog())) {
-            String why =
-                    "its origin lacks transactions that have landed here, as after a failover that lost commits; if it is the server"
-                            + " that the connector reads, save the rows that you need, " + OriginTable.TAKE_A_SNAPSHOT;
-            // A server sends a transaction before it counts that as executed.
-            throw start.binlog
-                            .filter(mark -> mark.server().equals(log.server()))
-                            .isPresent()
-                    ? Halt.retrying(why)
-                    : Halt.stopped(why);
-        }
+    /** For transactions that have landed, or are about to. */
+    void requireAtOrigin(StreamProgress transactions) {
+        lostCommits.ifPresent(lost -> lost.requireNoneIn(transactions));
     }
 
     Optional<BinlogWatch> binlog() {

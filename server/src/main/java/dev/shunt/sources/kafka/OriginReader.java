@@ -596,7 +596,9 @@ final class OriginReader {
             lookedAfter = schema.look();
             look.atCatalog();
         }
-        if (proof.holdsBack(new Reach(ends.commits(), look.seen().binlog()))) {
+        var reach = new Reach(ends.commits(), look.seen().binlog());
+        look.requireAtOrigin(reach);
+        if (proof.holdsBack(reach)) {
             committer.keepOpen();
             return;
         }

@@ -132,6 +132,19 @@ class ComparedRowsTest {
     }
 
     @Test
+    void soManyExcuseOnlyTheRowsThatWouldStillBeRejected() throws InterruptedException {
+        for (int id = 1; id <= 500; id++) {
+            stale = stale.with(target.delete(row(id, 0)));
+        }
+        unlogged("ALTER TABLE t ALTER v TYPE BIGINT; UPDATE t SET v = 1e10 WHERE id <= 600");
+        compare();
+
+        unlogged("UPDATE t SET v = 1 WHERE id = 2499");
+        assertThatThrownBy(this::compare)
+                .hasMessageContainingAll("row (2499) of t has other values", "too many rows were rejected");
+    }
+
+    @Test
     void aRoundThatIsCutShortGoesOnWhereItWas() {
         unlogged("INSERT INTO t SELECT generate_series(2501, 70000), 0; UPDATE t SET v = 1 WHERE id = 69999");
         for (int id = 2501; id <= 70_000; id++) {
