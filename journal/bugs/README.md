@@ -224,3 +224,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Subscribers of long rows ended a node (R3-4)](subscribers-of-long-rows.md)
 - [Cursors over system tables ended a node (R3-5)](system-rows-fill-the-heap.md)
 - [A revert gave a right back by a schema's grant (R3-6)](revert-into-a-granted-schema.md)
+- [A prepared read of a hold that was not ready gave the live rows (H3-2)](kept-plan-reads-an-unready-hold.md)
+- [A statement that had waited long failed at a planned stop (H3-3)](long-wait-failed-at-a-handover.md)
+- [Idle connections kept their last messages (R3-8)](idle-connections-kept-messages.md)
+- [`FLUSH` named views that its user may not see (R3-10)](flush-named-hidden-views.md)

@@ -8,8 +8,10 @@ import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.nio.file.Path;
 import java.sql.Connection;
+import java.sql.DriverManager;
 import java.sql.PreparedStatement;
 import java.sql.SQLException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -44,6 +46,22 @@ class CrowdedNodeIT {
             assertThat(outcome(connection, "SELECT '€" + "x".repeat(60 << 20) + "'"))
                     .isEqualTo("53200");
             assertThat(outcome(connection, "SELECT 1")).isEqualTo("ok");
+        }
+    }
+
+    @Test
+    void idleConnectionsDoNotKeepTheirLastMessages() throws SQLException {
+        String query = "SELECT 1 --" + "x".repeat(10 << 20);
+        var idle = new ArrayList<Connection>();
+        try {
+            for (int count = 0; count < 30; count++) {
+                idle.add(DriverManager.getConnection(cluster.jdbcUrl(0) + "&preferQueryMode=simple"));
+                assertThat(outcome(idle.getLast(), query)).isIn("ok", "53200", "54000");
+            }
+        } finally {
+            for (Connection connection : idle) {
+                connection.close();
+            }
         }
     }
 

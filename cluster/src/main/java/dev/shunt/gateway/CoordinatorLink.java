@@ -34,6 +34,7 @@ final class CoordinatorLink {
     private final AtomicLong calls = new AtomicLong();
     private final Map<Long, Call> waiting = new ConcurrentSkipListMap<>();
     private volatile Optional<NodeId> coordinator = Optional.empty();
+    private volatile Optional<NodeId> lastKnown = Optional.empty();
     private volatile long successorDueAtNanos = System.nanoTime();
 
     CoordinatorLink(Transport transport) {
@@ -42,6 +43,7 @@ final class CoordinatorLink {
 
     /** A coordinator that was replaced for being slow would also be slow to refuse the calls that wait for it. */
     void learn(NodeId node) {
+        lastKnown = Optional.of(node);
         successorDueAtNanos = System.nanoTime() + HANDOVER.toNanos();
         if (!coordinator.equals(Optional.of(node))) {
             coordinator = Optional.of(node);
@@ -120,7 +122,8 @@ final class CoordinatorLink {
         long deadline = now + Math.max(patience.toNanos(), successorDueAtNanos - now);
         String trouble = "no coordinator is in touch with " + transport.self()
                 + "; a majority of the log's nodes may be down or cut off";
-        do {
+        while (true) {
+            Optional<NodeId> asked = lastKnown;
             try {
                 Optional<CompletableFuture<R>> call = attempt.get();
                 if (call.isPresent()) {
@@ -140,8 +143,25 @@ final class CoordinatorLink {
             if (!pause()) {
                 throw cancelled();
             }
-        } while (System.nanoTime() - deadline < 0);
-        throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the cluster is unavailable: " + trouble);
+            if (System.nanoTime() - deadline >= 0) {
+                // The coordinator may rightly have held the try for all that time.
+                if (!awaitSuccessorOf(asked)) {
+                    throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the cluster is unavailable: " + trouble);
+                }
+                deadline = System.nanoTime() + patience.toNanos();
+            }
+        }
+    }
+
+    /** False if that node is heard again, or no other in time. */
+    private boolean awaitSuccessorOf(Optional<NodeId> asked) {
+        long due = successorDueAtNanos;
+        while (lastKnown.equals(asked) && successorDueAtNanos == due && System.nanoTime() - due < 0) {
+            if (!pause()) {
+                throw cancelled();
+            }
+        }
+        return !lastKnown.equals(asked);
     }
 
     private <Q, R> CompletableFuture<R> send(NodeId to, Endpoint<Q, R> endpoint, Q request) {

@@ -13,6 +13,7 @@ import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.List;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -59,6 +60,20 @@ class CoordinatorLinkTest implements Transport {
 
         assertThat(catchThrowableOfType(SqlException.class, () -> commands.send("status", "{}")))
                 .isSameAs(answer);
+    }
+
+    @Test
+    void aTryThatWasHeldBeyondItsPatienceIsRepeatedWithTheSuccessor() {
+        var held = new CompletableFuture<String>();
+        var tries = new ArrayDeque<>(List.of(held, CompletableFuture.completedFuture("rows")));
+        CompletableFuture.delayedExecutor(100, TimeUnit.MILLISECONDS).execute(() -> {
+            link.learn(COORDINATOR);
+            held.completeExceptionally(new SqlException(SqlState.CLUSTER_UNAVAILABLE, "it has handed over"));
+        });
+
+        String answer = link.ask(() -> Optional.of(tries.remove()), Duration.ZERO);
+
+        assertThat(answer).isEqualTo("rows");
     }
 
     private SqlState stateOfAChange(Duration patience) {

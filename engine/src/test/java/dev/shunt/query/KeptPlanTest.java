@@ -18,6 +18,7 @@ import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemorySnapshot;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.Type;
+import java.lang.reflect.Proxy;
 import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -109,6 +110,27 @@ class KeptPlanTest {
         try (Snapshot snapshot = rig.snapshot(new Catalog(catalog.tables(), relations))) {
             assertThat(ofIndex.run(byShop, one, snapshot, MemoryAllowance.OF_PROCESS))
                     .isEmpty();
+        }
+    }
+
+    @Test
+    void andThatAHoldWhichChangesItsViewIsNotReady() {
+        Relation byKey = bind("ratio FROM ratios WHERE id = $1");
+        List<Object> one = List.of(BigDecimal.ONE, BigDecimal.ONE);
+        var kept = new KeptPlan();
+        try (Snapshot snapshot = rig.snapshot(catalog)) {
+            for (int run = 0; run < 3; run++) {
+                runner.run(byKey, one, snapshot, kept).close();
+            }
+            var unready = (Snapshot) Proxy.newProxyInstance(
+                    Snapshot.class.getClassLoader(),
+                    new Class<?>[] {Snapshot.class},
+                    (_, method, arguments) -> method.getName().equals("unreadyHoldOf")
+                            ? Optional.of(2L)
+                            : method.invoke(snapshot, arguments));
+
+            assertThatThrownBy(() -> runner.run(byKey, one, unready, kept).close())
+                    .hasMessageContaining("while migration 2");
         }
     }
 

@@ -141,6 +141,7 @@ final class ClientConnection implements Client {
                 skippingToSync = !attempt(session, () -> handle(session, extended, message));
                 memory.messageEnded(extended.keptBytes() + session.keptBytes());
             }
+            message.discard();
         }
     }
 

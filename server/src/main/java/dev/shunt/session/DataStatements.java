@@ -334,14 +334,20 @@ final class DataStatements {
     /** Waits for a while for views that a heavy write has set aside, and warns of those that are still behind. */
     void flush() {
         long deadline = System.nanoTime() + Sessions.FLUSH_PATIENCE.toNanos();
-        List<String> behind = transaction.flush(FrozenViews::catchingUp);
+        List<String> behind = transaction.flush(this::visiblyCatchingUp);
         while (!behind.isEmpty() && System.nanoTime() - deadline < 0) {
             LockSupport.parkNanos(FLUSH_POLL.toNanos());
-            behind = transaction.flush(FrozenViews::catchingUp);
+            behind = transaction.flush(this::visiblyCatchingUp);
         }
         if (!behind.isEmpty()) {
             client.warn(SqlState.CATCHING_UP, "these views are still catching up: " + String.join(", ", behind));
         }
+    }
+
+    private List<String> visiblyCatchingUp(Snapshot snapshot) {
+        return FrozenViews.catchingUp(snapshot).stream()
+                .filter(access.viewerOf(snapshot.catalog())::hasAnyPrivilegeOn)
+                .toList();
     }
 
     /** Each table and view, as its name, its kind and its columns. */

@@ -30,7 +30,7 @@ public record Viewer(boolean readsAll, Set<String> grantees, BiPredicate<Privile
         return new Catalog(tables, visible, catalog.grants());
     }
 
-    private boolean hasAnyPrivilegeOn(String relation) {
+    public boolean hasAnyPrivilegeOn(String relation) {
         return Stream.of(Privilege.values()).anyMatch(privilege -> privileges.test(privilege, relation));
     }
 }

@@ -6,6 +6,7 @@ import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.database.SetAside;
 import dev.shunt.memory.MemoryPool;
 import dev.shunt.pgwire.message.Frontend;
 import dev.shunt.pgwire.message.MessageMemory;
@@ -66,6 +67,32 @@ class GuardedServerTest {
                 Connection ana = rig.connect(AS_ANA)) {
             assertThat(rows(ana, "CALL shunt.status('{\"author\": \"ben\", \"author\": \"cy\"}')"))
                     .isEqualTo("status:{\"author\":\"ana\"}");
+        }
+    }
+
+    @Test
+    void aFlushNamesNoViewThatItsUserMayNotSee() throws SQLException {
+        Users users = Users.AT_FIRST.after(new UserChange(
+                UserChange.Kind.CREATE, "ben", Optional.of(Role.NONE), Optional.of(ScramVerifier.of("b"))));
+        try (var rig = new ServerRig(users, Optional.empty(), 50);
+                Connection ben = rig.connect("user=ben&password=b");
+                var statement = ben.createStatement()) {
+            rig.database()
+                    .setAside(new SetAside(
+                            List.of(rig.database()
+                                    .recentCatalog()
+                                    .tables()
+                                    .get("item")
+                                    .store()
+                                    .id()),
+                            SetAside.Cause.HEAVY_WRITE,
+                            "of a heavy write",
+                            0,
+                            Optional.empty()));
+
+            statement.execute("FLUSH");
+
+            assertThat((Throwable) statement.getWarnings()).isNull();
         }
     }
 

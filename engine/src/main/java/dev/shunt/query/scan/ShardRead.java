@@ -104,6 +104,7 @@ public final class ShardRead implements RowCursor {
     public static boolean isAsListed(String name, Snapshot snapshot) {
         List<StoreId> checks = snapshot.catalog().relations().get(name).checks();
         return snapshot.freezeOf(name).isEmpty()
+                && snapshot.unreadyHoldOf(name).isEmpty()
                 && snapshot.setAside(name).isEmpty()
                 && snapshot.failures().stream().noneMatch(failure -> checks.contains(failure.check()));
     }

@@ -9,7 +9,7 @@ import java.util.Optional;
 /** One message from a client, whose body is read from front to back. */
 public final class FrontendMessage {
     private final char type;
-    private final ByteBuffer body;
+    private ByteBuffer body;
     private final Optional<SqlException> refusal;
 
     FrontendMessage(char type, byte[] body) {
@@ -73,6 +73,11 @@ public final class FrontendMessage {
     /** What has not been read yet. */
     public ByteBuffer rest() {
         return body;
+    }
+
+    /** Lets go of the body. A waiting thread's stack can keep the message itself for as long as its client is idle. */
+    public void discard() {
+        body = ByteBuffer.allocate(0);
     }
 
     private ByteBuffer require(int length) {
