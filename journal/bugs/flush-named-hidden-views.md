@@ -2,4 +2,4 @@
 
 **Who found it.** An independent test of rights (model-run). Its warning listed every view that was catching up, to a user with no right at all.
 
-**Fix.** It waits for, and names, only those on which the user has a privilege. **Test.** `GuardedServerTest.aFlushNamesNoViewThatItsUserMayNotSee`.
+**Fix.** It waits for, and names, only those on which the user has a privilege. **Test.** `GuardedServerTest.aFlushNamesNoViewThatItsUserMayNotSee`, which fails without the fix.

@@ -4,4 +4,4 @@
 
 **Cause.** A message's room was given back, but the stack of the thread that waited for the next still held it.
 
-**Fix.** A message's body is dropped once it has been handled. **Test.** `CrowdedNodeIT.idleConnectionsDoNotKeepTheirLastMessages`.
+**Fix.** A message's body is dropped once it has been handled. **Test.** `CrowdedNodeIT.idleConnectionsDoNotKeepTheirLastMessages`, which fails without the fix.

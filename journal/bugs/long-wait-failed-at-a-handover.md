@@ -6,4 +6,4 @@
 
 **Fix.** When its patience has run out, a request first looks whether the coordinator is being succeeded. A successor gives it its patience again.
 
-**Test.** `CoordinatorLinkTest.aTryThatWasHeldBeyondItsPatienceIsRepeatedWithTheSuccessor`.
+**Test.** `CoordinatorLinkTest.aTryThatWasHeldBeyondItsPatienceIsRepeatedWithTheSuccessor`, which fails without the fix.
