@@ -30,6 +30,7 @@ import dev.shunt.coordinator.placement.VoterKeeper;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.coordinator.traffic.Decision;
 import dev.shunt.coordinator.traffic.DeleteLocks;
 import dev.shunt.coordinator.traffic.Layouts;
 import dev.shunt.coordinator.traffic.LoadKeeper;
@@ -157,9 +158,9 @@ final class Coordinator {
     }
 
     CompletableFuture<WriteResult> write(WritePart part, BooleanSupplier isLeased) {
-        CompletableFuture<WriteResult> result = locks.submit(part, isLeased);
+        CompletableFuture<Decision> result = locks.submit(part, isLeased);
         turns.committing(part).ifPresent(end -> term.loop().await(result, _ -> end.run(), _ -> end.run()));
-        return result;
+        return result.thenCompose(Decision::answer);
     }
 
     Imports imports() {

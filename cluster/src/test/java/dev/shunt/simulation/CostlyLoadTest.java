@@ -49,7 +49,6 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads that take a minute of virtual time, at a hundredth of the real limits. */
 class CostlyLoadTest {
@@ -83,10 +82,6 @@ class CostlyLoadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "K6: a part of a load is sized for the processors that the last one had, and other work may take them",
-            withExceptions = AssertionError.class)
     void andThoughOtherWorkTakesMostOfTheProcessorsMeanwhile() {
         Duration each = ROW_COST.multipliedBy(3);
         chargeForRows(each);

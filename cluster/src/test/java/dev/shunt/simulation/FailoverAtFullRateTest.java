@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Writers offer more than the shards can take, and saving is slow. So all that may be owed at a failover is owed. */
@@ -133,9 +135,6 @@ class FailoverAtFullRateTest {
 
     /** Epochs are sized for the processors that the nodes had, and all that is owed takes that much longer to replay. */
     @Test
-    @ExpectedToFail(
-            value = "P3: a failover takes over ten seconds if other work takes most of every node's processors",
-            withExceptions = AssertionError.class)
     void writesAppearInTimeThoughAFailoverMeetsAnOverloadedMachine() {
         saturate();
         world.runFor(ofSeconds(15));
@@ -145,6 +144,37 @@ class FailoverAtFullRateTest {
         world.runFor(ofMinutes(1));
 
         assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {500, 1_000, 1_500, 2_000, 2_500, 3_000, 3_500})
+    void soTheyDoAtAnyOtherMomentBetweenTwoCheckpoints(int laterMillis) {
+        saturate();
+        world.runFor(ofSeconds(15).plusMillis(laterMillis));
+
+        charge(SAVING, 4);
+        cluster.pause(victim);
+        world.runFor(ofSeconds(30));
+
+        assertThat(cluster.audits.writes().longestUnseenOnceAcknowledged()).isLessThan(Rehearsal.FRESHNESS);
+        assertThat(overdueWrites).isZero();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A write that was acknowledged just before a fault is late if the replay is over four times slower than foreseen",
+            withExceptions = AssertionError.class)
+    void andHoweverSlowTheReplayIs() {
+        saturate();
+        world.runFor(ofSeconds(15));
+
+        charge(SAVING, 10);
+        world.runFor(SAVING);
+        cluster.pause(victim);
+        world.runFor(ofMinutes(1));
+
+        assertThat(cluster.audits.writes().longestUnseenOnceAcknowledged()).isLessThan(Rehearsal.FRESHNESS);
     }
 
     /** In turn, none would wait for much over six seconds. Who is passed over depends on how the retries fall into step. */

@@ -1,5 +1,7 @@
 package dev.shunt.coordinator.epoch;
 
+import static dev.shunt.coordinator.epoch.ReplayDebt.CONSOLIDATION;
+
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
@@ -26,9 +28,6 @@ final class Checkpointer {
 
     /** A failover replays this much work and what is done during one save, and must leave room in the 10 s. */
     private static final double SECONDS_AT_RISK = 1;
-
-    /** A replay is one long epoch, and an epoch of eight times the writes takes about four times as long. */
-    private static final double CONSOLIDATION = 1.5;
 
     private static final Duration LONGEST_GAP = Duration.ofSeconds(5);
     private static final Duration SHORT_WAIT = Duration.ofMillis(200);
@@ -131,7 +130,7 @@ final class Checkpointer {
         }
         boolean wanted = forOutputs
                 || hasUnsavedStep
-                || debt.isHolding()
+                || debt.wantsACheckpoint()
                 || progress.stream().anyMatch(FillProgress::finished)
                 || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
                 || pressure() >= PRESSURE_THAT_FORCES

@@ -30,6 +30,8 @@ import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,9 +62,13 @@ final class EpochDriver {
     private final Handover handover;
     private final ScanProgress scans;
     private final DataflowSender dataflows;
-    private final ReplayDebt debt = new ReplayDebt();
+    private final ReplayDebt debt;
     private final LargeLoadFeed loadFeed;
     private final LostRows.Marks scanMarks;
+
+    /** The end of the log when the generation began. */
+    private final CommitPoint inherited;
+
     private EpochId epoch;
     private CommitPoint point;
     private Optional<Stage> stage = Optional.empty();
@@ -116,6 +122,9 @@ final class EpochDriver {
         this.roster = roster;
         this.workers = workers;
         this.pace = pace;
+        debt = new ReplayDebt(
+                () -> term.ledger().rowsAfter(term.state().checkpoint().point())
+                        <= term.limits().epochRows());
         scans = new ScanProgress(term, workers);
         checkpoints = new Checkpointer(term, roster, workers, debt, catchUps, scans.window());
         stamper = new Stamper(term);
@@ -124,6 +133,7 @@ final class EpochDriver {
         loadFeed = new LargeLoadFeed(term, workers, pace);
         epoch = new EpochId(workers.generation().number(), 0);
         point = from.point();
+        inherited = term.ledger().committed();
         writesTakenAt = term.loop().now();
         uncomputedSince = writesTakenAt;
     }
@@ -153,6 +163,10 @@ final class EpochDriver {
         return caughtUp && debt.holdsWriters(timeForWaitingWrites(), term.loop().now()) && checkpoints.canBeDurable();
     }
 
+    boolean owesALongReplay() {
+        return debt.isTooHigh(timeForWaitingWrites()) && (!caughtUp || checkpoints.canBeDurable());
+    }
+
     boolean isOverdue() {
         return pace.isOverdue(
                 term.ledger().rowsAfter(point) - term.ledger().unpublishedFiledRows(),
@@ -173,7 +187,7 @@ final class EpochDriver {
     private Duration timeForWaitingWrites() {
         return term.ledger().hasUnpublishedLargeLoad()
                 ? Duration.ZERO
-                : pace.timeFor(term.ledger().rowsAfter(point));
+                : pace.timeFor(term.ledger().rowsAfter(point) + pace.window().appendingRows());
     }
 
     boolean checkpointsKeepUp() {
@@ -182,9 +196,9 @@ final class EpochDriver {
 
     void review(boolean urgent) {
         if (caughtUp) {
-            loadFeed.review();
+            loadFeed.review(point);
         }
-        if (busy) {
+        if (busy || loadFeed.isFeeding()) {
             return;
         }
         boolean paused = caughtUp && handover.pausesEpochs(hasBuildWork());
@@ -300,12 +314,22 @@ final class EpochDriver {
     }
 
     private Optional<Ledger.Work> workOfUpTo(long rows) {
-        Optional<Ledger.Work> work =
-                term.ledger().workBetween(point, failures.latestEndAfter(point), rows, MAX_EPOCH_BYTES);
+        CommitPoint end = rows == 0 ? failures.latestEndAfter(point) : latestEnd();
+        Optional<Ledger.Work> work = term.ledger().workBetween(point, end, rows, MAX_EPOCH_BYTES);
         if (work.isEmpty()) {
             workers.fail("the log has been trimmed past it");
         }
         return work;
+    }
+
+    /** The writes that have waited through a failover do not wait for those that came after it too. */
+    private CommitPoint latestEnd() {
+        var ends = new ArrayList<>(List.of(failures.latestEndAfter(point)));
+        pace.window().endBeforeUntried(point).ifPresent(ends::add);
+        if (!point.covers(inherited)) {
+            ends.add(inherited);
+        }
+        return Collections.min(ends);
     }
 
     /** Migration work waits during recovery, and while memory is short. */
@@ -357,6 +381,7 @@ final class EpochDriver {
             finish(work, reports);
         };
         FileCopies copies = roster.files();
+        WorkLimit limit = limitOf(work.writes());
         workers.prepare(
                 () -> EpochInput.of(
                         dataflow, work.writes(), workers.generation().leaders(), copies),
@@ -368,10 +393,18 @@ final class EpochDriver {
                                 input.writes().get(node),
                                 work.writes().endsTransaction(),
                                 order,
-                                WorkLimit.of(work.writes().rows(), term.limits().fanOutEntries()),
+                                limit,
                                 work.twins().map(Twins::load),
                                 stamp),
                         done));
+    }
+
+    private WorkLimit limitOf(Stretch writes) {
+        CommitPoint end =
+                writes.endsTransaction() ? writes.end() : term.ledger().committed();
+        return WorkLimit.of(writes.rows(), term.limits().fanOutEntries())
+                .allowing(
+                        failures.allowances().grant(pace.window().untriedBetween(point, end), writes.end(), !caughtUp));
     }
 
     /** Turns to the journal's dataflow, which the next epoch brings to the workers. */

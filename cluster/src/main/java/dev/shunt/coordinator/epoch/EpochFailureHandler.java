@@ -33,6 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 import org.slf4j.event.Level;
@@ -84,6 +85,7 @@ final class EpochFailureHandler {
     private final CatchUps catchUps;
     private final Deaths deaths = new Deaths();
     private final Splits splits = new Splits();
+    private final Allowances allowances;
 
     /** Why each of some migrations waits for a plan without patches. */
     private final SortedMap<Long, String> awaitingPlan = new TreeMap<>();
@@ -104,6 +106,11 @@ final class EpochFailureHandler {
         this.catchUps = catchUps;
         this.term = term;
         this.fullDisks = fullDisks;
+        allowances = new Allowances(term);
+    }
+
+    Allowances allowances() {
+        return allowances;
     }
 
     SortedMap<Long, String> awaitingPlan() {
@@ -189,6 +196,23 @@ final class EpochFailureHandler {
                     ? blame(stores, SetAside.Cause.HEAVY_WRITE, why)
                     : cannotGoOn(stores, SetAside.Cause.TOO_LARGE, why);
         }
+        Optional<Allowances.Allowance> usedUp = allowances.overran();
+        // Only stores that have run can be blamed, and there is no time for a third try.
+        List<StoreId> blamed = usedUp.filter(Allowances.Allowance::isLast)
+                .map(last -> Stream.concat(stores.stream(), storesBelow(last.tables()))
+                        .distinct()
+                        .toList())
+                .orElse(stores);
+        return overwhelmed(
+                blamed, epoch, usedUp.isEmpty() && failure.whyIndivisible().isEmpty());
+    }
+
+    private Stream<StoreId> storesBelow(List<StoreId> tables) {
+        return Downstream.of(tables, List.of(term.state().journal().dataflow())).stream()
+                .filter(store -> !tables.contains(store) && !isSpared(store));
+    }
+
+    private CompletableFuture<?> overwhelmed(List<StoreId> stores, Epoch epoch, boolean maySplit) {
         String reason = "a write just before commit point %d %s".formatted(epoch.to.position(), TOO_MUCH);
         List<RunningMigration> able = ableToFallBehind(stores, epoch);
         // Shorter epochs prove nothing of a build: the replay may start before its backfills did, and so spare it the
@@ -196,10 +220,7 @@ final class EpochFailureHandler {
         List<RunningMigration> building = able.stream()
                 .filter(current -> !current.progress().finished() || catchUps.isOutpaced(current))
                 .toList();
-        boolean isSplit = !notBuiltBy(building, stores).isEmpty()
-                && epoch.rowsWritten > 0
-                && failure.whyIndivisible().isEmpty()
-                && split(epoch);
+        boolean isSplit = !notBuiltBy(building, stores).isEmpty() && epoch.rowsWritten > 0 && maySplit && split(epoch);
         var steps = new ArrayList<CompletableFuture<?>>();
         (isSplit ? building : able)
                 .forEach(current -> steps.add(catchUps.fallBehind(current, epoch.writes, stores, reason)));

@@ -35,6 +35,7 @@ public final class Generations {
 
     private static final Duration HANDOVER_REVIEW_INTERVAL = Duration.ofMillis(200);
     private static final Duration SHORT_PAUSE = Duration.ofMillis(500);
+    private static final Duration PAUSE_FOR_A_SLOW_NODE = Duration.ofSeconds(3);
 
     /** A handover would cost it more than another node could gain it. */
     private static final Duration SHORT_BUILD = Duration.ofSeconds(10);
@@ -207,6 +208,13 @@ public final class Generations {
                 || running.filter(EpochDriver::holdsWriters).isPresent();
     }
 
+    /** Whether a change of leaders would take long: one that is under way, is planned, or that a fault would bring now. */
+    public boolean risksALongPause() {
+        return running.map(
+                        driver -> driver.owesALongReplay() || driver.handover().expectsALongPause())
+                .orElse(predecessor.isEmpty());
+    }
+
     /** Whether its backfills are done, though perhaps no checkpoint holds that yet. */
     public boolean hasBuilt(RunningMigration migration) {
         return running.filter(driver -> driver.hasBuilt(migration)).isPresent();
@@ -247,7 +255,7 @@ public final class Generations {
             return Optional.of(LONGEST_PAUSE);
         }
         if (choice.slowAmong(leaders, roster::isSlow).isPresent()) {
-            return Optional.of(ReplayDebt.MOST);
+            return Optional.of(PAUSE_FOR_A_SLOW_NODE);
         }
         Duration waited = term.loop().since(evenAt);
         return Optional.of(Collections.min(List.of(SHORT_PAUSE.plus(waited.dividedBy(5)), LONGEST_PAUSE)))

@@ -14,6 +14,8 @@ final class Handover {
     /** By which a pause may outlast what was allowed, before the epochs go on instead. */
     private static final Duration OVERRUN = Duration.ofMillis(500);
 
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(1);
+
     private final EventLoop loop;
     private final Checkpointer checkpoints;
     private final ScanProgress scans;
@@ -43,6 +45,11 @@ final class Handover {
         allowedPause = Optional.empty();
         pausedAt = Optional.empty();
         hasSeenASave = false;
+    }
+
+    /** The new leaders' first epoch may be slow too, and the two together must not make a write late. */
+    boolean expectsALongPause() {
+        return allowedPause.isPresent() && checkpoints.timeToSave().compareTo(LONG_PAUSE) > 0;
     }
 
     boolean isReady() {

@@ -57,9 +57,19 @@ final class LargeLoadFeed {
                 || term.loop().since(start.orElseThrow().at).compareTo(UNSEEN_FOR) >= 0;
     }
 
-    /** The next part is fed while the last is computed, so that the shards need not wait for the log. */
-    void review() {
-        if (!feeding && takenUpTo.covers(fedUpTo) && term.ledger().canAdvanceLoad()) {
+    /** An epoch that began now would have to do without a part. */
+    boolean isFeeding() {
+        return feeding && !pace.loads().arePartsQuick();
+    }
+
+    /**
+     * A quick part is fed while the last is computed, so that the shards need not wait for the log. Any other is sized by the last,
+     * once that has ended. If parts suddenly take longer, no write then waits for two of them.
+     */
+    void review(CommitPoint computed) {
+        if (!feeding
+                && (pace.loads().arePartsQuick() ? takenUpTo : computed).covers(fedUpTo)
+                && term.ledger().canAdvanceLoad()) {
             feeding = true;
             workers.record(nextPart(), () -> {
                 feeding = false;

@@ -23,8 +23,8 @@ public final class LoadPace {
     /** What a part of a large load adds to an epoch, which leaves most of that to the other writers. */
     static final Duration PART_TARGET = Duration.ofMillis(500);
 
-    /** Epochs have a fixed cost too, so parts get smaller than usual only to stay below this. */
-    private static final Duration LONGEST_PART = Duration.ofSeconds(2);
+    /** Parts get smaller than usual only to keep their rows' time below this. Ten times that must still fit into the 10 s. */
+    private static final Duration LONGEST_PART = Duration.ofMillis(800);
 
     /** Other writes may wait this long behind loads that are taken whole. */
     private static final Duration LONGEST_WHOLE = Duration.ofSeconds(3);
@@ -39,7 +39,9 @@ public final class LoadPace {
     private final SequencedMap<Long, Expected> expected = new LinkedHashMap<>();
 
     private final Map<Set<StoreId>, Double> rowsPerSecond = new HashMap<>();
+    private FixedCost fixedCost = new FixedCost();
     private long partRows;
+    private boolean partsAreQuick;
     private boolean inBulk;
 
     LoadPace(Limits limits) {
@@ -97,14 +99,20 @@ public final class LoadPace {
         return Math.min(partRows, Math.ceilDiv(mostRows(), 6));
     }
 
+    boolean arePartsQuick() {
+        return partsAreQuick;
+    }
+
     void largeLoadBegins() {
+        fixedCost = new FixedCost();
+        partsAreQuick = false;
         partRows = firstPartRows();
     }
 
     /** What was learnt of one dataflow says little about the next. */
     void forget() {
         rowsPerSecond.clear();
-        partRows = firstPartRows();
+        largeLoadBegins();
     }
 
     /** {@code took} is the time of the epoch that is put down to its loads. */
@@ -116,7 +124,11 @@ public final class LoadPace {
                         tables, rows / seconds(took), (known, now) -> brief ? Math.max(known, now) : now));
         if (writes.largeLoadRows() > 0) {
             double speed = writes.largeLoadRows() / seconds(took);
-            double usualLeast = Math.min((double) shareOfLimit(60), speed * seconds(LONGEST_PART));
+            fixedCost.observe(writes.largeLoadRows(), seconds(took), true);
+            double rowsThatFit =
+                    writes.largeLoadRows() * seconds(LONGEST_PART) / fixedCost.secondsOfRowsIn(seconds(took));
+            double usualLeast = Math.min((double) shareOfLimit(60), rowsThatFit);
+            partsAreQuick = took.compareTo(LONGEST_PART.dividedBy(2)) < 0;
             long wanted = (long) Math.max(speed * seconds(PART_TARGET), usualLeast);
             // However cheap its rows have been, the next may not be.
             partRows = Math.clamp(
@@ -161,7 +173,7 @@ public final class LoadPace {
     }
 
     private long firstPartRows() {
-        return shareOfLimit(150);
+        return shareOfLimit(600);
     }
 
     /** All sizes follow the limits, so that the simulation meets them with a few rows. */

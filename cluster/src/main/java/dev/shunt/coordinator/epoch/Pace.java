@@ -36,6 +36,7 @@ public final class Pace {
     private final TrafficMeter meter;
     private final LoadPace loads;
     private final FixedCost fixedCost = new FixedCost();
+    private final LagWindow window = new LagWindow();
     private long epochRows;
 
     /** The size of an epoch when the waiting writes were let in. */
@@ -58,6 +59,10 @@ public final class Pace {
 
     public TrafficMeter meter() {
         return meter;
+    }
+
+    public LagWindow window() {
+        return window;
     }
 
     public LoadPace loads() {

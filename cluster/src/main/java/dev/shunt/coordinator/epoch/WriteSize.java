@@ -12,11 +12,11 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 
 /** A number of rows for each of some tables. That is all that is known of a transaction's cost before it is computed. */
-record WriteSize(SortedMap<StoreId, Long> rows) {
-    static final WriteSize NONE = new WriteSize(noRows());
+public record WriteSize(SortedMap<StoreId, Long> rows) {
+    public static final WriteSize NONE = new WriteSize(noRows());
 
     /** A load does not say how its rows are divided, so each of its tables counts them all. */
-    static WriteSize of(WritePart part) {
+    public static WriteSize of(WritePart part) {
         SortedMap<StoreId, Long> rows = rowsIn(part.changes());
         part.load().ifPresent(load -> load.keys().tables().forEach(table -> rows.put(table, load.rows())));
         return new WriteSize(rows);
@@ -45,6 +45,12 @@ record WriteSize(SortedMap<StoreId, Long> rows) {
                 .anyMatch(table -> table.getValue() >= threshold.rows.getOrDefault(table.getKey(), Long.MAX_VALUE));
     }
 
+    public WriteSize plus(WriteSize other) {
+        var sum = new TreeMap<>(rows);
+        other.rows.forEach((table, count) -> sum.merge(table, count, Long::sum));
+        return new WriteSize(sum);
+    }
+
     /** The threshold that is reached by whatever reaches one of the two. */
     WriteSize or(WriteSize other) {
         var least = new TreeMap<>(rows);
@@ -54,7 +60,9 @@ record WriteSize(SortedMap<StoreId, Long> rows) {
 
     private static SortedMap<StoreId, Long> rowsIn(ChangeBlock changes) {
         SortedMap<StoreId, Long> rows = noRows();
-        changes.forEach(change -> rows.merge(change.table(), 1L, Long::sum));
+        for (ChangeBlock.Cursor change = changes.cursor(); change.next(); ) {
+            rows.merge(new StoreId(change.table()), 1L, Long::sum);
+        }
         return rows;
     }
 

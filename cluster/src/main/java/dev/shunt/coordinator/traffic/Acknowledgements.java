@@ -9,9 +9,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
- * Keeps the promise of freshness beside a bulk load. That may have rows unpublished for every core of the cluster, and a view
+ * Acknowledges a committed write once it can be expected to show in time, as the 10 s count from then. That also slows its writer.
+ *
+ * <p>A bulk load may have rows unpublished for every core of the cluster, and a view
  * may bring them all to one shard. So it gets that room only while nobody has been promised anything, and what is committed
  * among its rows is acknowledged once it shows.
  */
@@ -19,14 +22,18 @@ final class Acknowledgements {
     /** Whoever writes this often never finds a bulk load's rows in the way. */
     private static final Duration WRITER_EXPECTED_FOR = Duration.ofSeconds(2);
 
-    private record Withheld(CommitPoint point, boolean isLoad, CompletableFuture<WriteResult> answer) {}
+    /** Without a deadline, it is withheld until it shows. */
+    private record Withheld(
+            CommitPoint point, boolean isLoad, Optional<Duration> deadline, CompletableFuture<WriteResult> answer) {}
 
     private final LeaderTerm term;
+    private final Predicate<CommitPoint> showsInTime;
     private final List<Withheld> withheld = new ArrayList<>();
     private CommitPoint promised;
     private Optional<Duration> writerSeenAt = Optional.empty();
 
-    Acknowledgements(LeaderTerm term) {
+    Acknowledgements(LeaderTerm term, Predicate<CommitPoint> showsInTime) {
+        this.showsInTime = showsInTime;
         this.term = term;
         promised = term.ledger().committed();
     }
@@ -44,17 +51,20 @@ final class Acknowledgements {
     /**
      * @param loadedRows those of loads that are unpublished, or on their way into the log
      * @param loadsWait whether more loads want room, which they get sooner if this one is promised nothing
+     * @param deadline when it is acknowledged though it is still in doubt, as ingest must not stop
      */
     void sendOrWithhold(
             CommitPoint point,
             boolean isLoad,
             long loadedRows,
             boolean loadsWait,
+            Duration deadline,
             CompletableFuture<WriteResult> answer) {
         boolean inBulk = loadedRows > term.limits().largeLoadRows();
-        var acknowledgement = new Withheld(point, isLoad, answer);
-        if (term.limits().loadedRows() > term.limits().largeLoadRows()
-                && (inBulk || (loadsWait && !expectsAWriter()))) {
+        boolean untilItShows = term.limits().loadedRows() > term.limits().largeLoadRows()
+                && (inBulk || (loadsWait && !expectsAWriter()));
+        var acknowledgement = new Withheld(point, isLoad, Optional.of(deadline).filter(_ -> !untilItShows), answer);
+        if (!mayGoUnseen(acknowledgement, term.loop().now())) {
             withheld.add(acknowledgement);
             if (term.hasEnded()) {
                 abandon();
@@ -68,14 +78,22 @@ final class Acknowledgements {
         return !withheld.isEmpty();
     }
 
-    void sendThoseThatShow() {
+    void sendThoseDue() {
         if (!withheld.isEmpty()) {
             CommitPoint shown = term.ledger().latest().point();
-            List<Withheld> due =
-                    withheld.stream().filter(each -> shown.covers(each.point)).toList();
-            withheld.removeIf(each -> shown.covers(each.point));
+            Duration now = term.loop().now();
+            Predicate<Withheld> isDue = each -> shown.covers(each.point) || mayGoUnseen(each, now);
+            List<Withheld> due = withheld.stream().filter(isDue).toList();
+            withheld.removeIf(isDue);
             due.forEach(this::send);
         }
+    }
+
+    private boolean mayGoUnseen(Withheld acknowledgement, Duration now) {
+        return acknowledgement
+                .deadline
+                .filter(deadline -> showsInTime.test(acknowledgement.point) || now.compareTo(deadline) >= 0)
+                .isPresent();
     }
 
     /** Their gateways ask the next coordinator, which finds them committed. */

@@ -53,7 +53,7 @@ public final class DeleteLocks {
         return CompletableFuture.completedFuture(null);
     }
 
-    public CompletableFuture<WriteResult> submit(WritePart part, BooleanSupplier isLeased) {
+    public CompletableFuture<Decision> submit(WritePart part, BooleanSupplier isLeased) {
         Optional<Deletions> deletions =
                 part.deletions().filter(all -> !all.keys().bounds().isEmpty());
         // Whoever has locked a key within a reservation's bounds since it was made is waiting for that load.
@@ -73,11 +73,14 @@ public final class DeleteLocks {
                 .orElseGet(() -> CompletableFuture.completedFuture(null));
         return locked.handle((_, failure) -> failure == null
                         ? writes.submit(part, isLeased)
-                        : CompletableFuture.<WriteResult>completedFuture(new WriteResult.NotTaken(reasonOf(failure))))
+                        : CompletableFuture.completedFuture(
+                                Decision.toldAtOnce(new WriteResult.NotTaken(reasonOf(failure)))))
                 .thenCompose(result -> result)
                 .whenCompleteAsync(
-                        (result, _) -> {
-                            if (locks.isEmpty() || result instanceof WriteResult.Decided(Outcome.Committed _)) {
+                        (decision, _) -> {
+                            if (locks.isEmpty()
+                                    || (decision != null
+                                            && decision.result() instanceof WriteResult.Decided(Outcome.Committed _))) {
                                 table.unlockAll(holder);
                             }
                         },

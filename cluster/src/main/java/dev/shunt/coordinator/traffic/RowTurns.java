@@ -54,7 +54,7 @@ public final class RowTurns {
         held(turn).ifPresent(_ -> passOn(turn.hash()));
     }
 
-    /** If this is the commit of a turn, gives what ends that once the write has been answered. */
+    /** If this is the commit of a turn, gives what ends that once the write has been decided. */
     public Optional<Runnable> committing(WritePart part) {
         long[] read = part.commitIf()
                 .map(WritePart.Conditions::reads)

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.traffic;
 
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
+import dev.shunt.coordinator.epoch.WriteSize;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.coordinator.term.StepFailedException;
@@ -11,6 +12,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.LoadManifest;
+import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
@@ -35,9 +37,21 @@ public final class WriteIntake {
     /** Two keep the disk busy. More would only make the batches smaller. */
     private static final int ENTRIES_IN_FLIGHT = 2;
 
+    /** An entry can hold many epochs of costly rows, so whether there is room is asked again as it fills. */
+    private static final int CHECKS_PER_EPOCH = 20;
+
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
     /** A gateway gives up 12 s after its last answer, and a failover must still fit in. */
     private static final Duration LONGEST_FURTHER_WAIT = Duration.ofSeconds(5);
+
+    /** With the time before its commit. The writers of a hot row may wait for two such, as they share commits. */
+    private static final Duration LONGEST_WITHHELD = Duration.ofMillis(4_500);
+
+    /** Its writer may have waited through an election already. */
+    private static final Duration LONGEST_WITHHELD_IN_RECOVERY = Duration.ofSeconds(1);
+
+    /** After this, a write is not kept out by the rows of other tables. */
+    private static final Duration LONGEST_BEHIND_OTHERS = Duration.ofMillis(6_500);
 
     private static final Duration PLACE_KEPT_FOR = Duration.ofMinutes(2);
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
@@ -53,20 +67,28 @@ public final class WriteIntake {
     /** A transaction is admitted with its first piece, which reserves the room for all. */
     private record Waiting(
             WritePart part,
+            WriteSize size,
             BooleanSupplier isLeased,
             boolean admitted,
             Duration since,
             Duration firstCame,
-            CompletableFuture<WriteResult> result) {
+            CompletableFuture<Decision> result) {
         /** Writes are let in by bursts, and one that is away being told to come again misses its turn. */
         Duration patience() {
             return firstCame.equals(since) ? LONGEST_WAIT : LONGEST_FURTHER_WAIT;
+        }
+
+        WriteSize logged() {
+            return part.load().isPresent() ? WriteSize.NONE : size;
         }
 
         long reservation() {
             return admitted ? 0 : part.totalBytes();
         }
     }
+
+    /** Those of one transaction that are in the log. */
+    private record Pieces(WriteSize size, Duration firstCame) {}
 
     private final LeaderTerm term;
     private final Roster roster;
@@ -84,6 +106,7 @@ public final class WriteIntake {
     private final Map<WritePart.Id, Duration> turnedAway = new HashMap<>();
 
     private final Map<WritePart.Id, Duration> lastPieceAt = new HashMap<>();
+    private final Map<WritePart.Id, Pieces> staged = new HashMap<>();
     private Optional<Pause> pause = Optional.empty();
     private Duration reviewedAt = Duration.ZERO;
     private Duration heldFor = Duration.ZERO;
@@ -91,6 +114,7 @@ public final class WriteIntake {
     private long bytesInFlight;
     private long filedRowsInFlight;
     private boolean loadsWait;
+    private boolean risksALongPause;
 
     public WriteIntake(LeaderTerm term, Roster roster, Pace pace, Generations generations, LoadKeeper loads) {
         this.generations = generations;
@@ -100,12 +124,12 @@ public final class WriteIntake {
         copies = new LoadCopies(term, roster, loads);
         lockedKeys = new LockedKeys(term, roster);
         followedTables = new FollowedTables(term);
-        acknowledgements = new Acknowledgements(term);
+        acknowledgements = new Acknowledgements(term, point -> pace.window().showsInTime(point) && !risksALongPause);
         endings = new EndingMigrations(term, generations);
     }
 
     /** The part enters the log only while {@code isLeased}. */
-    public CompletableFuture<WriteResult> submit(WritePart part, BooleanSupplier isLeased) {
+    public CompletableFuture<Decision> submit(WritePart part, BooleanSupplier isLeased) {
         // Each is checked alone, or it would take its whole batch with it.
         Optional<String> refusal = term.tooNew(part)
                 .or(() -> followedTables.refusalOf(part))
@@ -122,7 +146,8 @@ public final class WriteIntake {
         }
         Duration now = term.loop().now();
         Optional<Duration> cameBefore = Optional.ofNullable(turnedAway.remove(part.transaction()));
-        var waiting = new Waiting(part, isLeased, admitted, now, cameBefore.orElse(now), new CompletableFuture<>());
+        var waiting = new Waiting(
+                part, WriteSize.of(part), isLeased, admitted, now, cameBefore.orElse(now), new CompletableFuture<>());
         if (admitted) {
             // Those who wait may be waiting for it to end.
             lastPieceAt.put(part.transaction(), waiting.since);
@@ -178,15 +203,18 @@ public final class WriteIntake {
     }
 
     public void review() {
-        acknowledgements.sendThoseThatShow();
+        Publication latest = term.ledger().latest();
+        pace.window().published(latest.point(), latest.version(), term.loop().now());
+        risksALongPause = generations.risksALongPause();
+        acknowledgements.sendThoseDue();
         send();
-        if (!queue.stream().allMatch(this::isDeferred) && !term.ledger().hasLargeLoad()) {
+        if (!queue.stream().allMatch(waiting -> isDeferred(waiting) || isBeyondWindow(waiting))
+                && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
-        if (!queue.isEmpty()
-                && generations.isServing()
+        if (generations.isServing()
                 && term.ledger().unpublishedFiledRows() == 0
-                && areShardsBehind()) {
+                && (pace.window().isLate(term.loop().now()) || (!queue.isEmpty() && areShardsBehind()))) {
             heldFor = heldFor.plus(term.loop().since(reviewedAt));
         }
         copies.forgetClosedLoads();
@@ -200,7 +228,7 @@ public final class WriteIntake {
     }
 
     private boolean areShardsBehind() {
-        return term.ledger().unpublishedRows() - largeLoadRows()
+        return term.ledger().unpublishedRows() + pace.window().appendingRows() - largeLoadRows()
                         >= pace.unpublishedRows(generations.readable().isEmpty())
                 || generations.holdsWriters();
     }
@@ -240,21 +268,43 @@ public final class WriteIntake {
                 && why != Reason.PIECE_MISSING) {
             turnedAway.put(waiting.part.transaction(), waiting.firstCame);
         }
+        if (result instanceof WriteResult.Staged) {
+            staged.put(waiting.part.transaction(), upTo(waiting));
+        }
         if (result instanceof WriteResult.Decided(Outcome.Committed(CommitPoint point))) {
+            Pieces whole = upTo(waiting);
+            // A large load is computed between the other writes.
+            boolean apart = waiting.part.load().isPresent() && term.ledger().isUnpublishedLargeLoad(point);
+            pace.window()
+                    .committed(
+                            point,
+                            apart ? WriteSize.NONE : whole.size,
+                            term.loop().now());
+            staged.remove(waiting.part.transaction());
+            var answer = new CompletableFuture<WriteResult>();
             acknowledgements.sendOrWithhold(
                     point,
                     waiting.part.load().isPresent(),
                     // Beside the whole loads there may be two parts of a large one.
                     Math.max(wholeLoadRows(), (term.ledger().unpublishedFiledRows() + filedRowsInFlight) * 2 / 3),
                     loadsWait,
-                    waiting.result);
+                    whole.firstCame.plus(generations.isServing() ? LONGEST_WITHHELD : LONGEST_WITHHELD_IN_RECOVERY),
+                    answer);
+            waiting.result.complete(new Decision(result, answer));
         } else {
-            waiting.result.complete(result);
+            waiting.result.complete(Decision.toldAtOnce(result));
         }
     }
 
+    private Pieces upTo(Waiting piece) {
+        Pieces earlier = staged.get(piece.part.transaction());
+        return earlier == null || piece.part.index() == 0
+                ? new Pieces(piece.size, piece.firstCame)
+                : new Pieces(piece.size.plus(earlier.size), earlier.firstCame);
+    }
+
     public void refuseAll() {
-        queue.forEach(waiting -> waiting.result.complete(new WriteResult.NotTaken(Reason.NOT_COORDINATOR)));
+        queue.forEach(waiting -> answer(waiting, new WriteResult.NotTaken(Reason.NOT_COORDINATOR)));
         queue.clear();
         acknowledgements.abandon();
         lockedKeys.forget();
@@ -292,16 +342,18 @@ public final class WriteIntake {
         }
         commit.ifPresent(waiting -> {
             queue.remove(waiting);
-            append(List.of(waiting), List.of());
+            appendAlone(waiting, List.of());
         });
     }
 
     /** Adds to {@code cleared} those of the batch that lie within the bounds of a large load and meet none of its keys. */
     private List<Waiting> nextBatch(List<Step.Cleared> cleared) {
-        boolean open = !areShardsBehind() && !roster.isDiskFull(0);
+        boolean behind = areShardsBehind();
+        boolean diskFull = roster.isDiskFull(0);
         long held = term.ledger().heldBytes() + bytesInFlight;
         long filedRows = 0;
         long size = 0;
+        long uncheckedRows = 0;
         loadsWait = false;
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
@@ -309,7 +361,8 @@ public final class WriteIntake {
             if (!copies.areKnown(next.part)
                     || !next.isLeased.getAsBoolean()
                     || isHeldBackByLargeLoad(next)
-                    || isDeferred(next)) {
+                    || isDeferred(next)
+                    || isBeyondWindow(next)) {
                 continue;
             }
             Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);
@@ -323,8 +376,13 @@ public final class WriteIntake {
                 continue;
             }
             if (!next.admitted
-                    && (!open || held + next.reservation() > term.limits().backlogBytes())) {
+                    && (diskFull
+                            || (behind && !hasWaitedLong(next))
+                            || held + next.reservation() > term.limits().backlogBytes())) {
                 break;
+            }
+            if (!next.admitted && behind && !pace.window().hasRoomFor(next.size)) {
+                continue;
             }
             // An entry has one size from which its loads are large.
             boolean alone = next.part.load().filter(this::isLarge).isPresent();
@@ -335,6 +393,12 @@ public final class WriteIntake {
             filedRows += filedRows(next);
             size += next.part.size();
             batch.add(next);
+            pace.window().appending(next.logged());
+            uncheckedRows += next.part.changes().rows();
+            if (uncheckedRows >= pace.epochRows() / CHECKS_PER_EPOCH) {
+                uncheckedRows = 0;
+                behind = areShardsBehind();
+            }
             next.part.load().ifPresent(taken -> pace.loads().expect(taken, alone));
             cleared.addAll(clearance.get());
             all.remove();
@@ -343,6 +407,18 @@ public final class WriteIntake {
             }
         }
         return batch;
+    }
+
+    /** A load has its own room, as it can be computed in parts. */
+    private boolean isBeyondWindow(Waiting waiting) {
+        return !waiting.admitted
+                && waiting.part.load().isEmpty()
+                && !pace.window().admits(waiting.size);
+    }
+
+    private boolean hasWaitedLong(Waiting waiting) {
+        return waiting.part.load().isEmpty()
+                && term.loop().since(waiting.firstCame).compareTo(LONGEST_BEHIND_OTHERS) >= 0;
     }
 
     /** Others wait for a transaction that has been admitted, and for a load that has reserved its place. */
@@ -425,6 +501,11 @@ public final class WriteIntake {
                 .orElse(0L);
     }
 
+    private void appendAlone(Waiting waiting, List<Step.Cleared> cleared) {
+        pace.window().appending(waiting.logged());
+        append(List.of(waiting), cleared);
+    }
+
     private void append(List<Waiting> batch, List<Step.Cleared> cleared) {
         List<WritePart> parts =
                 batch.stream().map(Waiting::part).map(copies::asCounted).toList();
@@ -436,6 +517,7 @@ public final class WriteIntake {
         bytesInFlight += bytes;
         Runnable landed = () -> {
             entriesInFlight--;
+            batch.forEach(waiting -> pace.window().appended(waiting.logged()));
             bytesInFlight -= bytes;
             filedRowsInFlight -= filedRows;
         };
@@ -469,7 +551,7 @@ public final class WriteIntake {
                                 // Only the write that is to blame shall fail.
                                 batch.forEach(waiting -> {
                                     if (waiting.isLeased.getAsBoolean()) {
-                                        append(List.of(waiting), cleared);
+                                        appendAlone(waiting, cleared);
                                     } else {
                                         answer(waiting, new WriteResult.NotTaken(Reason.LAPSED));
                                     }
@@ -494,6 +576,9 @@ public final class WriteIntake {
     private void abandonStalled() {
         List<WritePart.Id> unfinished = term.ledger().unfinishedWrites();
         lastPieceAt.keySet().retainAll(unfinished);
+        if (entriesInFlight == 0) {
+            staged.keySet().retainAll(unfinished);
+        }
         Duration now = term.loop().now();
         if (isLoading(0) || term.ledger().hasLargeLoad()) {
             // Pieces are held back behind a load, and that time does not count against them.

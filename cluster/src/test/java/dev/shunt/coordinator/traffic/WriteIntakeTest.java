@@ -19,6 +19,7 @@ import dev.shunt.topology.Format;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.value.Since;
+import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -58,7 +59,8 @@ class WriteIntakeTest {
         var answer = new CompletableFuture<WriteResult>();
         term.end();
 
-        new Acknowledgements(term).sendOrWithhold(new CommitPoint(1), true, limits.loadedRows(), false, answer);
+        new Acknowledgements(term, _ -> true)
+                .sendOrWithhold(new CommitPoint(1), true, limits.loadedRows(), false, Duration.ZERO, answer);
 
         assertThat(answer).isCompletedExceptionally();
     }

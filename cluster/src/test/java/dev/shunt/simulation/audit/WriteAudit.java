@@ -35,6 +35,8 @@ public final class WriteAudit implements Observer {
     private CommitPoint acknowledged = CommitPoint.START;
     private final NavigableMap<CommitPoint, Duration> unpublishedSince = new TreeMap<>();
     private Duration longestUnseen = Duration.ZERO;
+    private final NavigableMap<CommitPoint, Duration> acknowledgedAt = new TreeMap<>();
+    private Duration longestUnseenOnceAcknowledged = Duration.ZERO;
     private boolean loadsAreQueued;
     /** The point just before the newest large load. */
     private Optional<CommitPoint> beforeLargeLoad = Optional.empty();
@@ -55,6 +57,14 @@ public final class WriteAudit implements Observer {
         if (outcome instanceof Outcome.Committed(CommitPoint point) && point.covers(acknowledged)) {
             acknowledged = point;
         }
+        if (outcome instanceof Outcome.Committed(CommitPoint point) && unpublishedSince.containsKey(point)) {
+            acknowledgedAt.putIfAbsent(point, world.now());
+        }
+    }
+
+    /** As {@link #longestUnseen}, but from when its client was told, which may be some seconds after the commit. */
+    public Duration longestUnseenOnceAcknowledged() {
+        return longestUnseenOnceAcknowledged;
     }
 
     /** The longest that a committed write has taken to be published. */
@@ -170,11 +180,17 @@ public final class WriteAudit implements Observer {
     }
 
     private void published(CommitPoint point) {
-        Map<CommitPoint, Duration> seen = unpublishedSince.headMap(point, true);
+        longestUnseen = forget(unpublishedSince.headMap(point, true), longestUnseen);
+        longestUnseenOnceAcknowledged = forget(acknowledgedAt.headMap(point, true), longestUnseenOnceAcknowledged);
+    }
+
+    private Duration forget(Map<CommitPoint, Duration> seen, Duration longestBefore) {
+        Duration longest = longestBefore;
         for (Duration since : seen.values()) {
-            longestUnseen = Collections.max(List.of(longestUnseen, world.now().minus(since)));
+            longest = Collections.max(List.of(longest, world.now().minus(since)));
         }
         seen.clear();
+        return longest;
     }
 
     /** A load that {@code mayBeQueued} takes one point, and its slices come later. */

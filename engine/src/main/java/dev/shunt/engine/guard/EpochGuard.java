@@ -31,6 +31,7 @@ public final class EpochGuard implements AutoCloseable {
 
     final WorkLimit limit;
     final NodeLimit node;
+    final Deadline deadline;
 
     private final WorkContext pool;
 
@@ -52,10 +53,12 @@ public final class EpochGuard implements AutoCloseable {
     private volatile boolean abandoned;
 
     public EpochGuard(WorkLimit limit, NodeLimit node, WorkContext pool) {
-        this(limit, node, pool, new ConcurrentHashMap<>());
+        this(limit, node, pool, new ConcurrentHashMap<>(), new Deadline(System::nanoTime));
     }
 
-    private EpochGuard(WorkLimit limit, NodeLimit node, WorkContext pool, Map<ShardId, TimeSheet> sheets) {
+    private EpochGuard(
+            WorkLimit limit, NodeLimit node, WorkContext pool, Map<ShardId, TimeSheet> sheets, Deadline deadline) {
+        this.deadline = deadline;
         this.pool = pool;
         whole = pool.child("an epoch", Long.MAX_VALUE);
         held = whole.child("an epoch's stores", node.bytes());
@@ -67,7 +70,7 @@ public final class EpochGuard implements AutoCloseable {
 
     /** For the next epoch of the same transaction. No other write shows before its last, so their times add up. */
     public EpochGuard continued(WorkLimit next) {
-        return new EpochGuard(next, node, pool, sheets);
+        return new EpochGuard(next, node, pool, sheets, deadline);
     }
 
     public ShardGuard forShard(ShardId shard) {

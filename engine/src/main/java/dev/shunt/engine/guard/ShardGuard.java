@@ -8,6 +8,7 @@ import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
 import dev.shunt.work.WorkMonitor;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -311,9 +312,15 @@ public final class ShardGuard implements WorkMonitor {
             current.time.add(nanos);
             current.spentNanos += nanos;
             spentNanos += nanos;
-            sheet.overrun().ifPresent(overrun -> {
-                throw epoch.stop(overrun);
-            });
+            long all = sheet.spend(nanos);
+            sheet.overrun()
+                    .or(() -> epoch.limit
+                            .allowanceMillis()
+                            .map(Duration::ofMillis)
+                            .flatMap(allowance -> epoch.deadline.charge(current.stores, nanos, all, allowance)))
+                    .ifPresent(overrun -> {
+                        throw epoch.stop(overrun);
+                    });
         }
     }
 }

@@ -1,12 +1,25 @@
 package dev.shunt.engine.guard;
 
+import dev.shunt.value.Since;
+import java.time.Duration;
+import java.util.Optional;
+
 /**
  * How much an epoch may do on one node beyond what its writes explain. Steps are the same on every node, however slow it is. Looking at a row is one step.
  *
  * @param ordinarySteps what each part of the dataflow may take for nothing
  * @param excessSteps what all parts together may take beyond that
+ * @param allowanceMillis the time that all parts together may take, whatever explains it
  */
-public record WorkLimit(long ordinarySteps, long excessSteps) {
+public record WorkLimit(
+        long ordinarySteps,
+        long excessSteps,
+        @Since(ALLOWANCE_LEVEL) Optional<Long> allowanceMillis) {
+    public static final int ALLOWANCE_LEVEL = 5;
+
+    /** The epoch must then be run again without the stores that took the time, before any other write shows. */
+    public static final Duration ALLOWANCE = Duration.ofSeconds(7);
+
     public static final WorkLimit NONE = new WorkLimit(0, Long.MAX_VALUE);
 
     /** A changed entry is sent, probed, written and kept in memory until a checkpoint. */
@@ -18,7 +31,16 @@ public record WorkLimit(long ordinarySteps, long excessSteps) {
     /** A write may retract one entry and insert another, each of a few hundred bytes. */
     private static final int STEPS_PER_WRITE = 4 * STEPS_PER_ENTRY;
 
+    public WorkLimit(long ordinarySteps, long excessSteps) {
+        this(ordinarySteps, excessSteps, Optional.empty());
+    }
+
     public static WorkLimit of(long rowsWritten, long excessEntries) {
-        return new WorkLimit(rowsWritten * STEPS_PER_WRITE, excessEntries * STEPS_PER_ENTRY);
+        return new WorkLimit(rowsWritten * STEPS_PER_WRITE, excessEntries * STEPS_PER_ENTRY)
+                .allowing(Optional.of(ALLOWANCE));
+    }
+
+    public WorkLimit allowing(Optional<Duration> time) {
+        return new WorkLimit(ordinarySteps, excessSteps, time.map(Duration::toMillis));
     }
 }

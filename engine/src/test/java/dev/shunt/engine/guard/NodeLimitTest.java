@@ -178,9 +178,6 @@ class NodeLimitTest {
 
     /** No other write shows until the epoch has ended. */
     @Test
-    @ExpectedToFail(
-            value = "K6: views that run one after another each have their own allowance, and can pass ten seconds",
-            withExceptions = AssertionError.class)
     void aTransactionIsStoppedBeforeAllItsViewsTogetherHaveTakenTenSeconds() {
         int rows = 20_000;
         var nanos = new AtomicLong();
