@@ -227,6 +227,16 @@ final class Coordinator {
         return CompletableFuture.completedFuture(null);
     }
 
+    CompletableFuture<Long> readableVersion() {
+        imports.require(Import.Stage.OVER);
+        return term.log().confirmLead(term.number()).handle((_, failure) -> {
+            if (failure != null) {
+                throw LeaderTerm.notCoordinator();
+            }
+            return term.ledger().readable().version();
+        });
+    }
+
     CompletableFuture<byte[]> layout(ToCoordinator.UpdateLayout request) {
         // No client can read or write without one.
         imports.require(Import.Stage.OVER);

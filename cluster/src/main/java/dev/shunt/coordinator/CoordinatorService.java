@@ -107,6 +107,9 @@ public final class CoordinatorService implements Ledger.Leadership {
         transport.serveDirectly(
                 ToCoordinator.END_TURN, (_, turn) -> loop.submit(() -> current().endTurn(turn)));
         transport.serve(
+                ToCoordinator.READABLE_VERSION,
+                (_, _) -> loop.submit(() -> current().readableVersion()));
+        transport.serve(
                 ToCoordinator.LAYOUT,
                 (_, request) -> loop.submit(() -> current().layout(request)));
         transport.serve(

@@ -143,6 +143,17 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
+    public Catalog latestCatalog() {
+        if (featureLevel() < 5) {
+            return Database.super.latestCatalog();
+        }
+        long version = coordinator.ask(ToCoordinator.READABLE_VERSION, null);
+        LayoutCache.Version known = layouts.newest();
+        return (known.name().version() >= version ? known : layouts.get(LayoutCache.Name.withoutHolds(version)))
+                .catalog();
+    }
+
+    @Override
     public Snapshot snapshot(CommitPoint atLeast) {
         return pin(new FindFrontier(atLeast, false));
     }

@@ -1,6 +1,7 @@
 package dev.shunt.gateway;
 
 import dev.shunt.load.LoadFiles;
+import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
@@ -9,6 +10,7 @@ import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Traffic;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.Since;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -20,7 +22,7 @@ import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
- * Sends a gateway's scans and files through a third node while their own is silent, so that both ends of a cut link go on serving.
+ * Sends a gateway's scans, files and requests to the coordinator through a third node while their own is silent, so that both ends of a cut link go on serving.
  * Their handlers do not ask who calls.
  */
 public final class RelayingTransport implements Transport {
@@ -30,7 +32,7 @@ public final class RelayingTransport implements Transport {
     private static final Endpoint<Relayed, byte[]> RELAY = new Endpoint<>("relay", Relayed.class, byte[].class);
 
     private static final Map<String, Endpoint<?, ?>> RELAYED = Stream.concat(
-                    LoadFiles.endpoints().stream(),
+                    Stream.concat(LoadFiles.endpoints().stream(), endpointsOfTheCoordinator()),
                     Stream.<Endpoint<?, ?>>of(
                             ToWorker.OPEN_SCAN,
                             ToWorker.NEXT_PAGE,
@@ -83,6 +85,18 @@ public final class RelayingTransport implements Transport {
         return Optional.of(direct.call(thirds.get(Math.floorMod(chosen, thirds.size())), RELAY, relayed)
                 .whenComplete((_, failure) -> turn.compareAndSet(chosen, failure == null ? chosen : chosen + 1))
                 .thenApply(reply -> Endpoint.decode(reply, endpoint.reply())));
+    }
+
+    private static Stream<Endpoint<?, ?>> endpointsOfTheCoordinator() {
+        return Arrays.stream(ToCoordinator.class.getFields())
+                .filter(field -> field.getType() == Endpoint.class)
+                .map(field -> {
+                    try {
+                        return (Endpoint<?, ?>) field.get(null);
+                    } catch (IllegalAccessException e) {
+                        throw new LinkageError("An interface's constants are public", e);
+                    }
+                });
     }
 
     private <Q, R> CompletableFuture<byte[]> passOn(Relayed relayed, Endpoint<Q, R> endpoint) {

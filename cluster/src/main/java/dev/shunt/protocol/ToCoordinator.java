@@ -33,6 +33,10 @@ public interface ToCoordinator {
     Endpoint<Lease, Void> RENEW = new Endpoint<>("renew", Lease.class, Void.class);
 
     Endpoint<FindFrontier, Frontier> FRONTIER = new Endpoint<>("frontier", FindFrontier.class, Frontier.class);
+    /** The number of the version that reads get, or will once the shards serve again. */
+    @Since(5)
+    Endpoint<Void, Long> READABLE_VERSION = new Endpoint<>("readable-version", Void.class, Long.class);
+
     /** Gives compressed {@link VersionLayout.Edits}. */
     Endpoint<UpdateLayout, byte[]> LAYOUT = new Endpoint<>("layout", UpdateLayout.class, byte[].class);
 

@@ -43,6 +43,11 @@ import java.util.stream.Stream;
 public interface ToWorker {
     Endpoint<Probe, Report> PROBE = new Endpoint<>("probe", Probe.class, Report.class);
 
+    /** For a node whose link to the coordinator is cut. A third one passes it on. */
+    @Since(RelayedProbe.LEVEL)
+    Endpoint<RelayedProbe, ClientWork> RELAY_PROBE =
+            new Endpoint<>("relay-probe", RelayedProbe.class, ClientWork.class);
+
     /** Offers a shape that the log has decided, and gives the newest that the node has on its disk. */
     Endpoint<ClusterShape, ClusterShape> SHAPE = new Endpoint<>("shape", ClusterShape.class, ClusterShape.class);
 
@@ -180,6 +185,11 @@ public interface ToWorker {
             boolean cold,
             @Since(Lease.LEVEL) Optional<Long> wallMillis,
             @Since(5) Optional<List<Long>> lockHolders) {}
+
+    /** It concerns only the gateway, as the node counts as down in all other respects. */
+    record RelayedProbe(NodeId coordinator, NodeId to, Probe probe) {
+        public static final int LEVEL = 5;
+    }
 
     /** Those of which a node has the latest epoch. */
     record ReadableShards(long generation, SortedSet<ShardId> shards) {}

@@ -7,6 +7,7 @@ import dev.shunt.health.Resource;
 import dev.shunt.health.SpeedGauge;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.EventLoop;
+import dev.shunt.protocol.ClientWork;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
@@ -95,6 +96,11 @@ public final class Worker {
         transport.serve(
                 ToWorker.PROBE,
                 (from, probe) -> loop.submit(() -> CompletableFuture.completedFuture(probed(from, probe))));
+        transport.serve(
+                ToWorker.RELAY_PROBE,
+                (_, relayed) -> relayed.to().equals(transport.self())
+                        ? loop.submit(() -> CompletableFuture.completedFuture(probedThroughAnother(relayed)))
+                        : transport.call(relayed.to(), ToWorker.RELAY_PROBE, relayed));
         // The first call loads all zones, which would hold the loop up.
         var _ = Semantics.ofThisProcess();
         transport.serve(
@@ -162,6 +168,16 @@ public final class Worker {
                     Optional.of(new PlannedStop(threads.loop, () -> transport.reachesMostOf(shape.possibleVoters()))));
             return stop.orElseThrow().over();
         });
+    }
+
+    private ClientWork probedThroughAnother(ToWorker.RelayedProbe relayed) {
+        checkTerm(relayed.probe().term());
+        readers.learn(relayed.coordinator(), relayed.probe());
+        return new ClientWork(
+                incarnation,
+                readers.retention(),
+                readers.openLoads(),
+                readers.lockHolders().orElse(List.of()));
     }
 
     private Report probed(NodeId coordinator, Probe probe) {

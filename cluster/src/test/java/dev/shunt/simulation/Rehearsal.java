@@ -91,11 +91,22 @@ final class Rehearsal implements Observer {
             sprung.complete(null);
         });
         if (step == MigrationStep.SCAN || step == MigrationStep.CUT) {
-            Ambush.lay(cluster, MigrationStep.RECORD_PROGRESS, Ambush.Moment.AFTER, _ -> lay.run());
+            onceRowsAreSaved(lay);
         } else {
             lay.run();
         }
         return sprung;
+    }
+
+    /** A checkpoint may record no more than what live writes have changed in a store that is being filled. */
+    private void onceRowsAreSaved(Runnable then) {
+        Ambush.lay(cluster, MigrationStep.RECORD_PROGRESS, Ambush.Moment.AFTER, _ -> {
+            if (rowsSaved() > 0) {
+                then.run();
+            } else {
+                onceRowsAreSaved(then);
+            }
+        });
     }
 
     void crashAWhile(NodeId node) {

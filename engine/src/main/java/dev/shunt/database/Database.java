@@ -16,6 +16,13 @@ public interface Database {
     /** A recent catalog, without a round trip. If a name is missing, or a commit finds it stale, take a snapshot's. */
     Catalog recentCatalog();
 
+    /** As new as a {@link #latestSnapshot}'s, but it need not wait for the shards to recover from a fault. */
+    default Catalog latestCatalog() {
+        try (Snapshot snapshot = latestSnapshot(CommitPoint.START, false)) {
+            return snapshot.catalog();
+        }
+    }
+
     /** Pins the newest published point, first waiting until that covers {@code atLeast}. */
     Snapshot snapshot(CommitPoint atLeast);
 

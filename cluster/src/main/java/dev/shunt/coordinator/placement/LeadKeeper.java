@@ -6,31 +6,53 @@ import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.SortedSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Has a coordinator that is itself slow or stopping hand the lead of the log to a voter that is not. */
+/** Has a coordinator that is itself slow, stopping or out of reach hand the lead of the log to a voter that is not. */
 public final class LeadKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(LeadKeeper.class);
 
     /** The log takes no entries during a handover, so one that fails is not tried again at once. */
     private static final Duration RETRY_DELAY = Duration.ofSeconds(2);
 
+    /** The others go on calling a node silent for a moment after it is back. */
+    private static final Duration LONGEST_OUT_OF_REACH = Duration.ofMillis(1_500);
+
     private final LeaderTerm term;
     private final Roster roster;
     private Optional<CompletableFuture<Void>> attempt = Optional.empty();
+    private Duration reachedAt;
 
     public LeadKeeper(LeaderTerm term, Roster roster) {
         this.term = term;
         this.roster = roster;
+        reachedAt = term.loop().now();
     }
 
     public void review() {
         if (roster.isTooSlowToHandOver(term.transport().self())) {
             handOver("slow");
+        } else if (isOutOfReach() && term.loop().since(reachedAt).compareTo(LONGEST_OUT_OF_REACH) >= 0) {
+            handOver("out of the others' reach");
         }
+        if (!isOutOfReach()) {
+            reachedAt = term.loop().now();
+        }
+    }
+
+    /**
+     * As when a firewall drops what comes to this node's port. Its own connections work, so Raft never deposes it, and yet no gateway can
+     * call it. One other node alone could not go on without this one.
+     */
+    private boolean isOutOfReach() {
+        NodeId self = term.transport().self();
+        long accusers = roster.reports().values().stream()
+                .filter(report -> report.silentPeers().contains(self))
+                .count();
+        return accusers > 1 && 2 * accusers > roster.reports().size();
     }
 
     /** For when the next coordinator would have nothing to replay. Says whether the lead is on its way to another node. */
@@ -61,9 +83,10 @@ public final class LeadKeeper {
     }
 
     private Optional<NodeId> successor() {
-        SortedSet<NodeId> usable = roster.usable();
+        Set<NodeId> usable = isOutOfReach() ? roster.reports().keySet() : roster.usable();
         return term.log().votersCaughtUp().stream()
                 .filter(node -> usable.contains(node)
+                        && !node.equals(term.transport().self())
                         && !roster.isSlow(node)
                         && !roster.isSuspect(node)
                         && !roster.isStopping(node))

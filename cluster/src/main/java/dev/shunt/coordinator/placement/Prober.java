@@ -37,6 +37,7 @@ public final class Prober {
     private final Predicate<NodeId> mayStop;
     private final Set<NodeId> beingTold = new HashSet<>();
     private final Map<NodeId, Long> brokenWhenHeard = new HashMap<>();
+    private final Set<NodeId> beingRelayedTo = new HashSet<>();
     private int peersProbed;
 
     public Prober(LeaderTerm term, Roster roster, Predicate<NodeId> mayStop) {
@@ -51,6 +52,7 @@ public final class Prober {
         for (NodeId node : List.copyOf(roster.reports().keySet())) {
             if (term.transport().brokenConnections(node) != brokenWhenHeard.get(node)) {
                 roster.lost(node, new TransportException("the connection to it broke"));
+                probeThroughAnother(node);
             }
         }
         while (peersProbed < term.shape().places().size()) {
@@ -79,8 +81,45 @@ public final class Prober {
                 },
                 failure -> {
                     roster.lost(node, failure);
+                    probeThroughAnother(node);
                     term.clock().forget(node);
                     term.loop().schedule(INTERVAL, () -> probe(node));
+                });
+    }
+
+    /** Only the link to it may be cut, and its clients are then served all the same. */
+    private void probeThroughAnother(NodeId node) {
+        if (beingRelayedTo.add(node)) {
+            relay(node, 0);
+        }
+    }
+
+    /** Each failure turns to the next third node. */
+    private void relay(NodeId node, int failures) {
+        List<NodeId> thirds = roster.reports().entrySet().stream()
+                .filter(third -> !third.getKey().equals(term.transport().self())
+                        && !third.getValue().silentPeers().contains(node))
+                .map(Map.Entry::getKey)
+                .toList();
+        if (thirds.isEmpty()
+                || term.hasEnded()
+                || roster.reports().containsKey(node)
+                || term.shape().membershipStateOf(node) == MembershipState.REMOVED
+                || term.shape().featureLevel() < ToWorker.RelayedProbe.LEVEL) {
+            beingRelayedTo.remove(node);
+            roster.heardThroughAnother(node, Optional.empty());
+            return;
+        }
+        var probe = new ToWorker.RelayedProbe(term.transport().self(), node, probeFor(node));
+        term.await(
+                term.transport().call(thirds.get(failures % thirds.size()), ToWorker.RELAY_PROBE, probe),
+                work -> {
+                    roster.heardThroughAnother(node, Optional.of(work));
+                    term.loop().schedule(INTERVAL, () -> relay(node, failures));
+                },
+                _ -> {
+                    roster.heardThroughAnother(node, Optional.empty());
+                    term.loop().schedule(INTERVAL, () -> relay(node, failures + 1));
                 });
     }
 

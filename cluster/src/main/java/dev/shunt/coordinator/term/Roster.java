@@ -7,6 +7,7 @@ import dev.shunt.health.SlowNodes;
 import dev.shunt.health.Throughput;
 import dev.shunt.ledger.Generation;
 import dev.shunt.ledger.Journal;
+import dev.shunt.protocol.ClientWork;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
@@ -31,6 +32,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -63,6 +65,9 @@ public final class Roster {
     private final Map<NodeId, Duration> returnedAt = new HashMap<>();
     private final Map<NodeId, Holdings> holdings = new HashMap<>();
 
+    /** Of the nodes that are not up, but answer through another. */
+    private final SortedMap<NodeId, ClientWork> relayed = new TreeMap<>();
+
     /** Those whose silence has been logged. */
     private final Set<NodeId> missed = new HashSet<>();
 
@@ -85,6 +90,7 @@ public final class Roster {
 
     public void heard(NodeId node, Report report, Duration askedAt) {
         Report before = up.put(node, report);
+        relayed.remove(node);
         if (missed.remove(node)) {
             returnedAt.put(node, term.loop().now());
             LOG.info("{} is back", node);
@@ -120,7 +126,8 @@ public final class Roster {
     }
 
     public void lost(NodeId node, Throwable why) {
-        up.remove(node);
+        // Its clients keep their pins and locks until it has been asked through another.
+        Optional.ofNullable(up.remove(node)).ifPresent(last -> relayed.put(node, ClientWork.of(last)));
         if (missed.add(node)) {
             LOG.warn("{} does not answer: {}", node, why.getMessage());
         }
@@ -128,6 +135,17 @@ public final class Roster {
 
     public void forget(NodeId removed) {
         up.remove(removed);
+        relayed.remove(removed);
+    }
+
+    /** Empty if it does not answer that way either. */
+    public void heardThroughAnother(NodeId node, Optional<ClientWork> work) {
+        work.filter(_ -> !up.containsKey(node))
+                .ifPresentOrElse(some -> relayed.put(node, some), () -> relayed.remove(node));
+    }
+
+    public Stream<ClientWork> clientWork() {
+        return Stream.concat(up.values().stream().map(ClientWork::of), relayed.values().stream());
     }
 
     public void told(NodeId node, long incarnation, ClusterShape shape) {
@@ -343,8 +361,8 @@ public final class Roster {
         if (!isSettled() || term.shape().nodes().stream().anyMatch(this::awaitsFirstReport)) {
             return new Retention(EpochId.NONE, new TreeSet<>());
         }
-        return up.values().stream()
-                .map(Report::retention)
+        return clientWork()
+                .map(ClientWork::retention)
                 .reduce(
                         Retention.of(
                                 term.state().published().epoch(),

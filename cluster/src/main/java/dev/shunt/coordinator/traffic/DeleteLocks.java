@@ -14,7 +14,6 @@ import dev.shunt.protocol.WriteResult;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -35,9 +34,9 @@ public final class DeleteLocks {
         this.term = term;
         this.writes = writes;
         table = new LockTable(term.loop()::now);
-        table.learnOpenTransactions(holder -> roster.reports().values().stream()
-                .filter(report -> report.incarnation() == holder.gateway())
-                .anyMatch(report -> report.lockHolders().orElse(List.of()).contains(holder.sequence())));
+        table.learnOpenTransactions(holder -> roster.clientWork()
+                .filter(work -> work.incarnation() == holder.gateway())
+                .anyMatch(work -> work.lockHolders().contains(holder.sequence())));
     }
 
     public CompletableFuture<Void> lock(ToCoordinator.Locks request) {
@@ -121,8 +120,8 @@ public final class DeleteLocks {
     }
 
     public void review() {
-        table.keepOnlyThoseOf(gateway -> gateway == NO_GATEWAY
-                || roster.reports().values().stream().anyMatch(report -> report.incarnation() == gateway));
+        table.keepOnlyThoseOf(gateway ->
+                gateway == NO_GATEWAY || roster.clientWork().anyMatch(work -> work.incarnation() == gateway));
         table.review();
     }
 

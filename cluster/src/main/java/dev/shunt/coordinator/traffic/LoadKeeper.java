@@ -89,8 +89,8 @@ public final class LoadKeeper {
     public boolean isAwaited(CommitPoint from) {
         return term.ledger()
                 .unpublishedLargeLoadAfter(from)
-                .filter(load -> roster.reports().values().stream()
-                        .anyMatch(report -> report.openLoads().contains(load)))
+                .filter(load ->
+                        roster.clientWork().anyMatch(work -> work.openLoads().contains(load)))
                 .isPresent();
     }
 
@@ -120,7 +120,7 @@ public final class LoadKeeper {
             return;
         }
         Duration now = term.loop().now();
-        roster.reports().values().forEach(report -> report.openLoads().forEach(load -> lastNamedAt.put(load, now)));
+        roster.clientWork().forEach(work -> work.openLoads().forEach(load -> lastNamedAt.put(load, now)));
         for (long load : open) {
             Duration patience =
                     term.ledger().reservingLoad().equals(Optional.of(load)) ? ABANDON_RESERVED_AFTER : ABANDON_AFTER;

@@ -33,6 +33,7 @@ public final class Network {
     private final Supplier<Weather> weather;
     private final SortedMap<NodeId, SimulatedTransport> transports = new TreeMap<>();
     private final Set<Route> cuts = new HashSet<>();
+    private final Set<NodeId> closedPorts = new HashSet<>();
     private final Map<NodeId, Duration> delays = new HashMap<>();
     private final Map<NodeId, Pipe> outbound = new HashMap<>();
     private final Map<NodeId, Pipe> inbound = new HashMap<>();
@@ -76,6 +77,20 @@ public final class Network {
             cuts.add(new Route(from, to));
             notice();
         }
+    }
+
+    /** No other node's call reaches it any more, while its own are answered. */
+    public void closePort(NodeId node) {
+        closedPorts.add(node);
+        notice();
+    }
+
+    boolean dropsCalls(NodeId from, NodeId to) {
+        return !from.equals(to) && closedPorts.contains(to);
+    }
+
+    boolean mayCall(NodeId from, NodeId to) {
+        return connects(from, to) && !dropsCalls(from, to);
     }
 
     /** From now on each message to or from the node takes this much longer. */

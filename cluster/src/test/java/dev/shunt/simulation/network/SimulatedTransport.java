@@ -144,7 +144,7 @@ public final class SimulatedTransport implements Transport {
     /** A process that stands still accuses nobody. */
     void noticePeers() {
         connections.forEach(
-                (peer, connection) -> connection.notice(!process.isRunning() || network.connects(self(), peer)));
+                (peer, connection) -> connection.notice(!process.isRunning() || network.mayCall(self(), peer)));
     }
 
     private <Q, R> void transmit(NodeId to, Endpoint<Q, R> endpoint, Q request, BiConsumer<R, Throwable> answer) {
@@ -155,7 +155,7 @@ public final class SimulatedTransport implements Transport {
             linkTo(to).reset();
             return;
         }
-        if (!process.isAlive() || isLost(to)) {
+        if (!process.isAlive() || network.dropsCalls(self(), to) || isLost(to)) {
             return;
         }
         Q sent = copy(endpoint.request(), request);
@@ -195,7 +195,7 @@ public final class SimulatedTransport implements Transport {
                 || failure instanceof StorageException
                 || failure instanceof WorkFailure.DiskError
                 || failure instanceof IOException
-                || (failure instanceof TransportException && endpoint.name().equals("relay"))
+                || (failure instanceof TransportException && endpoint.name().startsWith("relay"))
                 || failure instanceof CancellationException;
         if (!expected) {
             throw new AssertionError(self() + " failed to handle " + endpoint.name(), failure);

@@ -91,9 +91,7 @@ public final class Sink implements AutoCloseable {
         begin();
         clock = new LagClock(record().currentAtMillis());
         originClock = new LagClock(record().currentAtMillis());
-        try (Snapshot snapshot = database.latestSnapshot(CommitPoint.START, false)) {
-            catalog = snapshot.catalog();
-        }
+        catalog = database.latestCatalog();
         rejects = record().spec().rejects().map(this::target).map(Rejects::new);
     }
 

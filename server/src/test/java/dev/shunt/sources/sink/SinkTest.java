@@ -18,7 +18,6 @@ import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The interleavings that a frozen node meets only by chance. */
 class SinkTest {
@@ -58,9 +57,6 @@ class SinkTest {
 
     /** After a restart of all, reads are served only once the shards have recovered. */
     @Test
-    @ExpectedToFail(
-            value = "A source does not even connect to its origin until the cluster serves reads again",
-            withExceptions = AssertionError.class)
     void aRunBeginsWhileTheShardsRecover() {
         var recovering = (Database) Proxy.newProxyInstance(
                 Database.class.getClassLoader(), new Class<?>[] {Database.class}, (_, method, arguments) -> {
