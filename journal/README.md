@@ -146,6 +146,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Debezium's snapshots are taken from its notifications](debezium-by-its-notifications.md)
 - [A source fills a new column before the swap](filling-a-sources-column.md)
 - [What made writers wait during a change](writers-first.md)
+- [When to acknowledge a write](lag-window.md)
 - [Debezium's heartbeat reads the catalog](debezium-reads-the-catalog.md)
 
 ## Running a cluster

@@ -35,14 +35,22 @@ A pass that would have left the other views fresh is let finish.
 are left. And time was sampled every 2 ms, so among many readers a cheap one could be charged with a neighbour's turn, and blamed. Once a pass is costly, each turn is now timed by itself.
 `PassForecastTest` has a case for each. They cost one more batch before the verdict, and two readings of the processor's clock for each turn of a costly pass.
 
-**Still open.** The limit is in processor time, so it is reached late on too few cores. And views that read different stores, or a join, run one after another, or without a known count of rows
-(`NodeLimitTest.aTransactionIsStoppedBeforeAllItsViewsTogetherHaveTakenTenSeconds`). A limit on their sum could blame only those that have run, and each such failure costs the limit again.
-The fix for that is to compute a small transaction in slices with other writes between them, as for a large load.
+## One transaction and all its views (K26)
+**Cause.** The limit above is in processor time, so it is reached late on too few cores. And views that read different stores, or a join, run one after another, each with its own allowance.
 
-We tried that limit all the same (K26): 8 s for all of a transaction's stores on one shard. The test passes with it, but a real node gets worse. With a chain of 30 views that each hash 10 kB
+**The first attempt** was a limit on their sum: 8 s for all of a transaction's stores on one shard. The test passes with it, but a real node gets worse. With a chain of 30 views that each hash 10 kB
 for a row, one transaction of 18,000 rows left another table 14.4 s behind at `b213ac10`, in one run. With the limit it was 18.8 s in two runs, and all 30 views were set aside,
 as the epoch ran into it twice before that was decided. So it was not kept.
 
-K6's own probe once left another table 10.6 s behind, on three cores of an overloaded machine. At 118a1670 it was 6.7 s on three cores, in one run. Its `COPY` is applied in slices, so the fix above is not the reason.
-A part of a load is sized by the time that the last one took, for at most 2 s. If other work then takes five sixths of the processors, it holds up all other writes for over 10 s
-(`CostlyLoadTest.andThoughOtherWorkTakesMostOfTheProcessorsMeanwhile`). Smaller parts would only move that factor.
+**Fix.** From feature level 5, an epoch with an [untried transaction](../lag-window.md) has an allowance: 7 s of processor time on a shard, or 9.8 s by the clock once the node has computed for 2 s.
+- An epoch that has used it up is not tried again in parts. The stores that took the time are set aside at once.
+- Only stores that have run can be blamed. So the next try gets a quarter of the time, after which all views of the transaction's tables are set aside.
+- The epoch before ends just ahead of the transaction, and the answers to later writes wait for up to 4.5 s.
+
+Other epochs have no allowance. If they are slow, the machines are, and a rebuild would only add to their work. The chain now leaves the other table 6.1 s behind its acknowledgements, where it was 18.3 s.
+
+**Tests.** `NodeLimitTest.aTransactionIsStoppedBeforeAllItsViewsTogetherHaveTakenTenSeconds`, `DeadlineTest` and `AllowanceTest`.
+
+**Cost.** Views that would have finished a little later are set aside and built again, and after a second try the cheap views of that table too. One optional field.
+
+**Still open.** A transaction that is no larger than earlier ones, but whose rows cost far more, has no allowance.

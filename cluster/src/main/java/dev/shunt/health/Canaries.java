@@ -56,7 +56,8 @@ public final class Canaries implements SpeedGauge {
         this.loop = loop;
         this.hardware = hardware;
         echoes = new Echoes(transport, nodes);
-        link = new LinkGauge(transport, nodes, new LinkTrial(loop, echoes), TICK, TICKS_IN_WINDOW);
+        var peak = new RecentPeak();
+        link = new LinkGauge(transport, nodes, new LinkTrial(loop, echoes, peak), peak, TICK, TICKS_IN_WINDOW);
         processor = new Canary(loop, hardware::compute, hardware::collectionTime);
         disk = new Canary(loop, () -> hardware.flush(isSlowIn(Resource.DISK) ? LARGE_FLUSH_BYTES : SMALL_BYTES));
         network = new Canary(loop, this::echo);

@@ -19,13 +19,20 @@ final class LinkGauge {
     private final List<Reading> readings = new ArrayList<>();
     private final MovingMedian rates;
     private long latestRate;
-    private long peak;
+    private final RecentPeak peak;
 
     /** Each sample spans two ticks, as a round trip shows in the sample after the traffic that held it up. */
-    LinkGauge(Transport transport, Supplier<List<NodeId>> nodes, LinkTrial trial, Duration tick, int ticksInWindow) {
+    LinkGauge(
+            Transport transport,
+            Supplier<List<NodeId>> nodes,
+            LinkTrial trial,
+            RecentPeak peak,
+            Duration tick,
+            int ticksInWindow) {
         this.transport = transport;
         this.nodes = nodes;
         this.trial = trial;
+        this.peak = peak;
         span = tick.multipliedBy(2);
         rates = new MovingMedian(ticksInWindow);
     }
@@ -46,14 +53,14 @@ final class LinkGauge {
         if (latestRate >= Throughput.NOTABLE_BYTES_PER_SECOND) {
             trial.beginOnce();
         }
-        peak = Math.max(peak, Math.max(received, trial.bytesPerSecond()));
-        return new Throughput(rates.median(), peak);
+        peak.add(received, now);
+        return new Throughput(rates.median(), peak.get());
     }
 
     /** Does nothing unless the link still carries enough to be excused. */
     void tellAllIfBusy() {
         if (latestRate >= Throughput.NOTABLE_BYTES_PER_SECOND) {
-            var throughput = new Throughput(rates.median(), peak);
+            var throughput = new Throughput(rates.median(), peak.get());
             for (NodeId node : nodes.get()) {
                 var _ = transport.send(node, LateReports.BUSY, throughput);
             }

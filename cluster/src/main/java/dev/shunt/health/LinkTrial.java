@@ -7,7 +7,7 @@ import java.util.List;
 
 /**
  * Times a large round trip, to show what a link can carry. Traffic alone cannot tell one thin link, which sets everybody's pace, from a
- * network in which all are thin. Trials begin with the first traffic, and end once the link has shown that it is not thin.
+ * network in which all are thin. Trials begin with the first traffic, and rest while the link has lately shown that it is not thin.
  */
 final class LinkTrial {
     private static final int BYTES = 256 << 10;
@@ -15,17 +15,14 @@ final class LinkTrial {
 
     private final EventLoop loop;
     private final Echoes echoes;
+    private final RecentPeak peak;
     private Duration rest = Duration.ofMillis(250);
     private boolean hasBegun;
-    private volatile long bytesPerSecond;
 
-    LinkTrial(EventLoop loop, Echoes echoes) {
+    LinkTrial(EventLoop loop, Echoes echoes, RecentPeak peak) {
+        this.peak = peak;
         this.loop = loop;
         this.echoes = echoes;
-    }
-
-    long bytesPerSecond() {
-        return bytesPerSecond;
     }
 
     void beginOnce() {
@@ -36,6 +33,10 @@ final class LinkTrial {
     }
 
     private void run(int round) {
+        if (peak.keeps(Throughput.AMPLE_BYTES_PER_SECOND)) {
+            runAgain(round);
+            return;
+        }
         Duration start = loop.now();
         loop.await(
                 echoes.askOne(round, BYTES),
@@ -43,16 +44,14 @@ final class LinkTrial {
                     long rate = 2_000_000_000L
                             * BYTES
                             / Math.max(1, loop.since(start).toNanos());
-                    bytesPerSecond = Math.clamp(rate, bytesPerSecond, Throughput.AMPLE_BYTES_PER_SECOND);
+                    peak.add(Math.min(rate, Throughput.AMPLE_BYTES_PER_SECOND), loop.now());
                     runAgain(round);
                 },
                 _ -> runAgain(round));
     }
 
     private void runAgain(int round) {
-        if (bytesPerSecond < Throughput.AMPLE_BYTES_PER_SECOND) {
-            loop.schedule(rest, () -> run(round + 1));
-            rest = Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST));
-        }
+        loop.schedule(rest, () -> run(round + 1));
+        rest = Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST));
     }
 }

@@ -4,7 +4,7 @@ package dev.shunt.health;
  * What a node's link carries of the cluster's own traffic.
  *
  * @param bytesPerSecond in its busier direction, over the same time as the round trips that are reported with it
- * @param peakBytesPerSecond the most that it has received since the node started, or has shown in a {@link LinkTrial}, and so a lower bound of its capacity.
+ * @param peakBytesPerSecond the most that it has lately received, or has shown in a {@link LinkTrial}, and so a lower bound of its capacity.
  *     What it has sent would be none, as its sockets take megabytes each at once
  */
 public record Throughput(long bytesPerSecond, long peakBytesPerSecond) {

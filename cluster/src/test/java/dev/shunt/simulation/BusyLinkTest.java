@@ -86,6 +86,21 @@ class BusyLinkTest implements Observer {
     }
 
     @Test
+    void norWhenTheyHaveAllBeenThinnerForTenMinutes() {
+        for (NodeId node : cluster.nodes()) {
+            shuffleInto(node, 1, ofSeconds(1));
+            rehearsal.world.runFor(ofSeconds(2));
+        }
+        cluster.traffic.stop();
+        cluster.nodes().forEach(node -> cluster.network.cap(node, 50 * MEGABIT));
+        rehearsal.world.runFor(Duration.ofMinutes(10));
+
+        shuffleInto(follower, 1, ofSeconds(20));
+
+        assertThatNothingMovesFor(ofSeconds(20));
+    }
+
+    @Test
     void norWhenOneNodeSendsToAll() {
         othersThan(follower).forEach(to -> stream(follower, to, 4, ofSeconds(20)));
 

@@ -101,7 +101,9 @@ final class Rehearsal implements Observer {
     /** A checkpoint may record no more than what live writes have changed in a store that is being filled. */
     private void onceRowsAreSaved(Runnable then) {
         Ambush.lay(cluster, MigrationStep.RECORD_PROGRESS, Ambush.Moment.AFTER, _ -> {
-            if (rowsSaved() > 0) {
+            if (cluster.state().journal().running().stream()
+                    .flatMap(running -> running.progress().rowsScannedByFill().values().stream())
+                    .anyMatch(rows -> rows > 0)) {
                 then.run();
             } else {
                 onceRowsAreSaved(then);
