@@ -265,9 +265,12 @@ class ResumeTest {
     void historyCountsARowEachTimeThatItIsReadAgain() {
         Rehearsal calm = longScan(1, 1_000);
         calm.cluster.traffic.stop();
+        // Or the last writes would be in the snapshots after a failover, and not in the first.
+        calm.world.runFor(ofSeconds(1));
         calm.migrate(Change.IN_PLACE.target());
         Rehearsal struck = longScan(1, 1_000);
         struck.cluster.traffic.stop();
+        struck.world.runFor(ofSeconds(1));
         var migration = struck.cluster.operator.migrate(Change.IN_PLACE.target());
 
         for (int failovers = 0; failovers < 3; failovers++) {
