@@ -23,7 +23,11 @@ public final class Judge {
     static final double MARGIN_OF_REMEDY = 1.5;
 
     /** {@code dueToTraffic} if it would not hold once writes had stopped. */
-    public record Objection(String figures, String remedy, boolean dueToTraffic) {}
+    public record Objection(String figures, String remedy, boolean dueToTraffic) {
+        public Objection noting(String sentence) {
+            return new Objection(figures + " " + sentence, remedy, dueToTraffic);
+        }
+    }
 
     private final Forecast forecast;
     private final Estimate estimate;

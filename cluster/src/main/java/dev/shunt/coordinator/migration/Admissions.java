@@ -140,7 +140,13 @@ public final class Admissions {
             Forecast worst = PatchRisk.covering(forecast, copying.forecast);
             return new Ruling(
                     worst,
-                    Judge.objections(worst, budget, freeDiskBytes),
+                    Judge.objections(worst, budget, freeDiskBytes).stream()
+                            .map(
+                                    objection -> objection.dueToTraffic()
+                                            ? objection
+                                            : objection.noting(
+                                                    "That allows for building its views anew, should a patch be too much for a node."))
+                            .toList(),
                     copying.remedies,
                     secondsLostToPatches,
                     scansWanted,
