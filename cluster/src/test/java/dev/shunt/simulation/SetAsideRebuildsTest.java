@@ -215,6 +215,22 @@ class SetAsideRebuildsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A migration that is made to begin again until its window ends passes that",
+            withExceptions = BrokenPromise.class)
+    void evenIfThatGoesOnToItsLastMoment() {
+        var budget = new Budget(Optional.of(50_000L), Optional.empty(), Optional.empty(), Optional.of(3e-4));
+        long id = begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget);
+        long windowEnds = world.now().toMillis() + 50_000;
+        while (world.now().toMillis() < windowEnds) {
+            journal().running(id).ifPresent(_ -> beginAgain(id));
+            world.runFor(ofMillis(10));
+        }
+
+        promised(() -> assertThat(journal().history().find(id)).as("its end").isPresent());
+    }
+
+    @Test
     void oneThatCatchesUpEndsWithinItsWindow() {
         var budget = new Budget(Optional.of(50_000L), Optional.empty(), Optional.empty(), Optional.of(3e-4));
         long id = begin(Definition.PLAIN.toggle(Feature.WEIGHTS), budget);

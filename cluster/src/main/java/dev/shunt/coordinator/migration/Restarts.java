@@ -19,10 +19,13 @@ import java.util.Set;
 
 /** Says when, and at what pace, the migrations that were put back in the queue begin again. */
 final class Restarts {
-    /** Each restart costs all shards a replay, so one that keeps meeting heavy writes tries ever more seldom, unless it has a window to keep. */
+    /** Each restart costs all shards a replay, so one that keeps meeting heavy writes tries ever more seldom. */
     private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
 
     private static final int MOST_DOUBLINGS = 6;
+
+    /** What is left of a window must hold so many of a pause that has been doubled. */
+    private static final int PAUSES_IN_A_WINDOW = 50;
 
     private record Latest(Restart restart, int earlier, Duration noticedAt) {}
 
@@ -80,8 +83,11 @@ final class Restarts {
                     restart, last == null ? 0 : last.earlier + 1, term.loop().now());
             latest.put(entry.id(), last);
         }
-        int doublings = isInItsWindow(restart) ? 0 : Math.min(last.earlier, MOST_DOUBLINGS);
-        Duration pause = FIRST_PAUSE.multipliedBy(1L << doublings);
+        long longestMillis =
+                restart.windowLeft(term.loop().wallMillis(), 0).orElse(Long.MAX_VALUE) / PAUSES_IN_A_WINDOW;
+        Duration pause = Duration.ofMillis(Math.max(
+                FIRST_PAUSE.toMillis(),
+                Math.min(longestMillis, FIRST_PAUSE.toMillis() << Math.min(last.earlier, MOST_DOUBLINGS))));
         return term.loop().since(last.noticedAt).compareTo(pause) >= 0
                 && !semantics.holdsBack(restart)
                 && restart.canBeginAt(term.ledger().frontierFor(entry.claim().footprint()))
