@@ -38,7 +38,7 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 ### Leads
 - Under hot rows and repeated `COPY`s of 150,000 rows, on overloaded cores, two migrations stayed at 99% for 150 s. A `DELETE` outside a load once waited 9.5 s.
 - A keyless table is compared in one transaction, of 5 s for 150,000 rows.
-  A quiet MySQL source without heartbeats once said `fresh`.
+  A quiet MySQL source without heartbeats once said `fresh`, which is right for 10 s after a transaction. The comparison stops at a `NUMERIC` NaN in a `TEXT`, MySQL's year 0, and huge numbers in its JSON; those stops may be needless.
 - A repeated group of a pattern keeps stale captures. `a{01}` matches nothing. A sum of only `-0` is `0`. `to_timestamp` ignores `TZM` without `TZH`. A CSV's last value `\.`, with no newline, ends the data.
 - A plain `revert` is refused after a migration of only sources. `--base` may pass over an edited seed behind a link.
 - A conversion may mishandle a linked `log` or `shards`. A stray `import/` folder may hide a node's data. The scrub does not read the log. A source's lag goes by one node's clock.
@@ -55,16 +55,20 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 | Of restores, vouches and the upgrade | D2-1 to D2-3, one of them a regression |
 
 No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of K23, K34, K36, K43, N-R1, N-R2, the remainders of D1 and D3, the wiped founder, and resumed rounds.
-Most new tests of sources were not run without their fixes. Nor were `CrowdedNodeIT`, `UpgradeIT`'s case of mended calls, the dbt filter's, D2-2's or D2-3's.
+With the fix taken out, the tests of these bugs of sources were seen to fail: I1 to I18; K4 to K9 and K22; S2-3 to S2-8, and S2-1's table without a key. I2, I8 and I18 share one test, which fails at its first table. S2-2, S2-9 and S2-10 were not tried.
+Not run without their fixes were `CrowdedNodeIT`, `UpgradeIT`'s case of mended calls, the dbt filter's, D2-2's or D2-3's.
 Checking a waiting load's copies again and giving a node's number a new address have no test in the build.
 
 Half an hour of uneven writes with kills gave no false stop of a source, for PostgreSQL and for MySQL with and without GTIDs. That was before the fixes of S2-1 to S2-10.
+Nor did `scripts/soak-sources 30` once all types were compared: 36 kills and 108,000 transactions. One of its MySQL writers had deadlocked, so that run ended before its last comparison of the tables.
 At `fdb6fd53`, all 27 probes of sources pass. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
 MariaDB, a failover of the origin and large tables were not tried. Of the 77 other probes, 76 pass there. A6's waits for a call that `apply` no longer makes; a checked copy passes.
 
 [The promise check's runs](../promise-audit.md) are recorded apart. What the fixes cost in speed is not measured.
 
 ### Tests that changed
+T8: `DebeziumOrderIT` now has successors to `DebeziumStallsIT`'s cases of a new column, of emptied partitions (one of which was expected to fail, and passes) and of changes that have expired. Those of timers and of `filtered` have no subject any more. Its backlog is still a third as long.
+
 The independent tests above read the changes to existing tests, and found these **weaker**:
 - `DebeziumOriginIT`'s four expected failures now pass with a stop after the wrong row has landed. The offset's case starts over, up to three times, if the source stops for the restart instead.
 - `DebeziumCrashIT` no longer kills Connect while that has emptied its file of offsets. The case that replaces it has made-up records.

@@ -29,8 +29,9 @@ Where a column keeps its sender's spelling, as a `TEXT` does of a timestamp, bot
 A round now has two passes, each with a place: through the origin's rows, and then through the rows here that were not met there, 50 keys to a query.
 
 We tried to accept `name`, and found that Debezium's log records have another value for it than its snapshot. It is refused. A key of `ENUM('a', 'A')`, which was a lead, passes.
+A second independent test (model-run) found two needless stops: `VARBIT(1)` is sent as a boolean, which is now known, and MySQL's `DOUBLE(12, 3)` rounds unevenly into a `NUMERIC(12, 2)`, which is now refused.
 
-**Tests.** `DebeziumTypesIT` sends 77 pairs of types through real connectors, from a snapshot and from the log, and changes each behind their backs. `ComparedRowsTest`'s `aValueOfARareTypeIsComparedToo`, `aTypeThatCannotBeComparedIsRefused` and `andStillFindsARowThatTheOriginLacks`.
+**Tests.** `DebeziumTypesIT` sends 78 pairs of types through real connectors, from a snapshot and from the log, and changes each behind their backs. `ComparedRowsTest`'s `aValueOfARareTypeIsComparedToo`, `aTypeThatCannotBeComparedIsRefused` and `andStillFindsARowThatTheOriginLacks`.
 `DebeziumOrderIT` had rested on the blind spot: its origin had only `POINT`s. That origin now takes each made-up change, so its copies are compared too.
 S2-1's case in `DebeziumCatalogIT` is now `aColumnOfARareTypeSettlesADoubtAsAnyOther`, and expects the stop to name the changed column.
 

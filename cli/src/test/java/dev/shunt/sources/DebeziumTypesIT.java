@@ -92,9 +92,9 @@ class DebeziumTypesIT {
                 CREATE EXTENSION hstore; CREATE TYPE mood AS ENUM ('sad', 'glad'); CREATE DOMAIN small AS INT; CREATE DOMAIN tiny AS small;
                 CREATE TABLE shapes (id INT PRIMARY KEY, shape CIRCLE)""");
         mysql = new MySql(folder.resolve("mysql"), false);
-        mysql.execute("CREATE DATABASE public");
+        mysql.execute("CREATE DATABASE public; CREATE TABLE public.rates (id INT PRIMARY KEY, rate DOUBLE(12, 3))");
         graph = createTables("postgres", postgres::execute) + createTables("mysql", DebeziumTypesIT::inMySql)
-                + "CREATE TABLE shapes (id INT PRIMARY KEY, shape TEXT);";
+                + "CREATE TABLE shapes (id INT PRIMARY KEY, shape TEXT); CREATE TABLE rates (id INT PRIMARY KEY, rate NUMERIC(12, 2));";
         connect.connect("postgres", postgres, Map.of("decimal.handling.mode", "string"));
         connect.connect("mysql", mysql);
         rig = new SourceRig(LocalCluster.start(folder, 1));
@@ -147,6 +147,12 @@ class DebeziumTypesIT {
         assertThat(applyWithShapes(graph.replace("shape TEXT", "shape TEXT, area NUMERIC"), precise, "'shape'"))
                 .contains("set decimal.handling.mode=string");
         assertThat(rig.status("shapes").state()).isEqualTo(State.STREAMING);
+    }
+
+    @Test
+    void soIsOneThatWouldRoundASnapshotOtherwiseThanTheLog() {
+        declare("mysql", mysql.login(), "rates");
+        rig.await("rates", State.STOPPED, "make it numeric here");
     }
 
     /** Gives its errors. */

@@ -15,7 +15,7 @@ import java.util.stream.Stream;
 final class ComparedColumns {
     /** A refusal advises the first of these that would do. */
     private static final List<Kind> ADVISED = List.of(
-            Kind.TEXT, Kind.NUMERIC, Kind.DOUBLE, Kind.REAL, Kind.TIMESTAMPTZ, Kind.TIME, Kind.INTERVAL, Kind.BOOLEAN);
+            Kind.NUMERIC, Kind.DOUBLE, Kind.REAL, Kind.TIMESTAMPTZ, Kind.TIME, Kind.INTERVAL, Kind.BOOLEAN, Kind.TEXT);
 
     private final OriginServer server;
     private final BytesAs bytes;
@@ -61,7 +61,8 @@ final class ComparedColumns {
 
     /** Empty only if there is a {@link #refusal}. */
     Optional<Form> formOf(int column) {
-        return formOf(column, table.columns().get(column).type().kind());
+        Type here = table.columns().get(column).type();
+        return formOf(column, here.kind()).filter(_ -> !server.roundsUnevenly(there(column), here));
     }
 
     private Optional<Form> formOf(int column, Kind here) {

@@ -3,6 +3,7 @@ package dev.shunt.sources.compare;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Passwords;
+import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import java.sql.Connection;
 import java.sql.ResultSet;
@@ -108,6 +109,16 @@ final class MySqlOrigin extends OriginServer {
         return Optional.of(
                         "is a FLOAT, of which the connector's snapshot keeps only six digits; make it a DOUBLE there, or local here")
                 .filter(_ -> column.type().equals("float"));
+    }
+
+    /** The log has 1.2349999999999999 for the 1.235 of a {@code DOUBLE(12, 3)}. */
+    @Override
+    boolean roundsUnevenly(Column column, Type here) {
+        Matcher decimals = DECIMALS.matcher(column.type());
+        return decimals.lookingAt()
+                && here.kind() == Kind.NUMERIC
+                && here.precision() != Type.UNCONSTRAINED
+                && here.scale() < Integer.parseInt(decimals.group(1));
     }
 
     @Override

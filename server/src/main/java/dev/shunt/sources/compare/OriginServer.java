@@ -64,6 +64,11 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
     /** Says how the connector may change this column's values. It is then followed only if those can be compared. */
     abstract Optional<String> objectionTo(Column column);
 
+    /** Whether this type would round a value one way if it came from a snapshot, and another if from the log. */
+    boolean roundsUnevenly(Column column, Type here) {
+        return false;
+    }
+
     /** Fails if the user lacks a privilege that would be missed only later. */
     abstract void requirePrivileges() throws SQLException;
 

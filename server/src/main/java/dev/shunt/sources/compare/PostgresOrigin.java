@@ -97,7 +97,7 @@ final class PostgresOrigin extends OriginServer {
                             brackets || CASE typtype WHEN 'd' THEN '' ELSE '[]' END, depth + 1
                         FROM under JOIN pg_type t ON t.oid = type WHERE typtype = 'd' OR typcategory = 'A')
                     SELECT CASE WHEN typtype = 'e' THEN 'enum'
-                        WHEN format_type(type, modifier) IN ('bit(1)', 'character(32)') THEN format_type(type, modifier)
+                        WHEN format_type(type, modifier) IN ('bit(1)', 'bit varying(1)', 'character(32)') THEN format_type(type, modifier)
                         WHEN typtype = 'b' THEN regexp_replace(format_type(type, NULL), '.*[.]', '')
                         ELSE format_type(type, NULL) END || brackets
                     FROM under JOIN pg_type t ON t.oid = type ORDER BY depth DESC LIMIT 1),
@@ -160,7 +160,8 @@ final class PostgresOrigin extends OriginServer {
                 PRINTED.loosely(Likeness.as(Kind.TIME)).when(isText || here == Kind.TIME);
             case "timestamp without time zone", "timestamp with time zone" -> PRINTED.spelling(Kind.TIMESTAMP, here);
             case "bytea" -> BASE64.when(isText && bytes == BytesAs.BASE64);
-            case "bit(1)" -> PRINTED.foundBy("?::boolean::int::bit").spelling(Kind.BOOLEAN, here);
+            case "bit(1)", "bit varying(1)" ->
+                PRINTED.foundBy("?::boolean::int::bit").spelling(Kind.BOOLEAN, here);
             case "bit", "bit varying" -> Form.ofBits(PRINTED.text()).when(isText);
             case "hstore" -> new Form("%1$s::json::text").document(Likeness.AS_DOCUMENTS, here);
             case "point" ->
