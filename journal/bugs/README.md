@@ -60,7 +60,7 @@ Not run without their fixes were `CrowdedNodeIT`, `UpgradeIT`'s case of mended c
 Checking a waiting load's copies again and giving a node's number a new address have no test in the build.
 
 Half an hour of uneven writes with kills gave no false stop of a source, for PostgreSQL and for MySQL with and without GTIDs. That was before the fixes of S2-1 to S2-10.
-Nor did `scripts/soak-sources 30` once all types were compared: 36 kills and 108,000 transactions. One of its MySQL writers had deadlocked, so that run ended before its last comparison of the tables.
+Nor did `scripts/soak-sources 30` once all types were compared: 36 kills and 108,000 transactions. One of its MySQL writers had deadlocked, so that run ended before its last comparison of the tables. A second run, of 22 minutes and 27 kills, ended with equal tables.
 At `fdb6fd53`, all 27 probes of sources pass. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
 MariaDB, a failover of the origin and large tables were not tried. Of the 77 other probes, 76 pass there. A6's waits for a call that `apply` no longer makes; a checked copy passes.
 
