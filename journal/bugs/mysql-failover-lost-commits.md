@@ -11,6 +11,7 @@ as MySQL sends a transaction a moment before it counts it. A server is now known
 Two more things made the origin seem behind for ever, and so disarmed the comparison: a tagged GTID (S3-8), and after a failover the places from before GTIDs were turned on. Both are mended, with no test in the build.
 
 That first fix missed the usual timing, as a second independent test (model-run) showed: the lost commit is in Kafka, and has not landed yet. So `LostCommits` now asks before each transaction lands too.
+That at first stopped a new source at a commit which waited for a semi-synchronous replica. It is now `retrying` if the server's log has the change. The build has no test of that.
 
 **Cost.** One query for each transaction while the source keeps up, and few in a backlog. A login that names a replica which lags by over 2 s stops the source for 30 s.
 

@@ -16,11 +16,13 @@ final class LostCommits {
     private static final Duration POLL = Duration.ofMillis(5);
 
     private final Binlog log;
+    private final BinlogWatch watch;
     private final boolean isSameServer;
     private LogEnd end;
 
     /** @param start where the last run stood */
-    LostCommits(Binlog log, Optional<BinlogWatch.Mark> start) {
+    LostCommits(Binlog log, BinlogWatch watch, Optional<BinlogWatch.Mark> start) {
+        this.watch = watch;
         this.log = log;
         end = log.endOfLog();
         isSameServer = start.map(BinlogWatch.Mark::server).equals(end.binlog().map(LogEnd.InBinlog::server));
@@ -33,7 +35,8 @@ final class LostCommits {
                         "its origin lacks transactions that the connector has sent, as after a failover that lost commits; if it is the"
                                 + " server that the connector reads, save the rows that you need, "
                                 + OriginTable.TAKE_A_SNAPSHOT;
-                throw isSameServer ? Halt.retrying(why) : Halt.stopped(why);
+                // The watch has a mark only if it has found the last change in this server's log.
+                throw isSameServer || watch.mark().isPresent() ? Halt.retrying(why) : Halt.stopped(why);
             }
         }
     }

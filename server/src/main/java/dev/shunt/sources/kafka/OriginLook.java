@@ -70,7 +70,7 @@ final class OriginLook implements AutoCloseable {
                 boolean isReadAgain = tables.stream().anyMatch(OriginTable::isReadAgain);
                 var log = new Binlog(known.login());
                 binlog = Optional.of(new BinlogWatch(log, connector, tables, start.binlog.filter(_ -> !isReadAgain)));
-                lostCommits = Optional.of(new LostCommits(log, start.binlog));
+                lostCommits = Optional.of(new LostCommits(log, binlog.orElseThrow(), start.binlog));
                 requireAtOrigin(landed);
             }
         });
