@@ -24,7 +24,7 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 |---|---|
 | K18, K25, K44, K36 | Fixed in part. What is left has a test that is expected to fail |
 | K24, K28, K30, K34, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
-| W3, K32, K46 | Fixed in part. Left are [a hold between two checkpoints](uncounted-key-passed-max-disk.md), [a row that needs more memory than a node has](admitted-change-rolled-back.md), and [the time with both versions](admitted-change-held-writers-back.md) |
+| W3, K32, K46 | Fixed in part. Left are [a hold between two checkpoints](uncounted-key-passed-max-disk.md), [all of W3, whose fix was undone](admitted-change-rolled-back.md), and [the time with both versions](admitted-change-held-writers-back.md) |
 | K26 | [Tried, and undone](heavy-write-holds-up-all-views.md): a limit on a whole transaction made a real node's lag worse |
 | K29, K35 | Not reached, and no test |
 | K12, K33, K41, K47, K48 | Not reached. Each has a test that is expected to fail. Those of K41 and K47 show only a part |
@@ -86,7 +86,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A change that began again passed its window (K44)](restart-passed-its-window.md)
 - [A patch that turned into a bulk build was held to no budget (K45)](patch-fell-back-with-no-budget.md)
 - [A rare key of a very large table passed `--max-disk` (K46)](uncounted-key-passed-max-disk.md)
-- [An admitted hold was rolled back for its disk, and a change for a slow row (W2, W3)](admitted-change-rolled-back.md)
+- [An admitted hold was rolled back for its disk (W2)](admitted-change-rolled-back.md)
 - [A change was never admitted while failovers kept ending its estimate (K23)](failovers-keep-a-change-from-admission.md)
 - [A comment in a table made CI's next edit a conflict (U6)](reworded-table-was-a-conflict.md)
 - [A connection's zone `IST` was Israel's](abbreviation-as-a-connections-zone.md)

@@ -21,13 +21,13 @@ Writers may add any number of rows while it is held. So it cannot be fresh, with
 **Cost.** It cannot be read or compared once it is freed, and its promotion takes a whole build. Two new steps at feature level 5; below that it is still rolled back.
 
 ## The row
-A change that a person can cancel now has no limit on a row's time. The cluster's own rebuild keeps it, as it would otherwise call a view catching up for ever.
+**Tried, and undone.** We lifted the limit on a row's time for changes that a person can cancel. On a real node, a view with a pattern of 30 s for one row then went live after 92 s.
+Beside a row that would have taken hours, a write showed within 0.04 s, and `cancel` freed the core.
 
-On a real node, a view with a pattern of 30 s for one row went live after 92 s. Beside a row that would have taken hours, a write showed within 0.04 s, and `cancel` freed the core.
-
-**Cost.** A row of hours keeps a background thread for hours, or until `shunt cancel`.
+But an independent test (model-run) gave a node of two cores eight such rows. Each kept a thread of the backfills, which take turns only between steps. An unrelated change of 0.3 s read nothing for 61 s,
+and passed its window of 30 s. A view that was set aside was not built again either. That is worse than the rollback. A fix must first give a slow row a thread of its own.
 
 **What is left.** A row that needs more memory than a node has cannot be computed in any class, and only computing every row would show it beforehand. Going live with a view that fails
 would be worse than the rollback. `OverrunTest.anAdmittedChangeIsNotAbandonedForOneRow` stays marked.
 
-**Tests.** `GrowingHoldTest`, `AdmissionIT.aHeldVersionThatOutgrowsItsDiskIsFreedUntilItIsPromoted`, which used to demand the rollback, `NodeLimitTest.oneOfAnAdmittedChangeTakesItsTime` and `OverrunTest.itsRowsAreHeldToNoTime`.
+**Tests.** `GrowingHoldTest`, `AdmissionIT.aHeldVersionThatOutgrowsItsDiskIsFreedUntilItIsPromoted`, which used to demand the rollback.

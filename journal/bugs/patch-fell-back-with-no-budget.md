@@ -13,7 +13,7 @@ If only the build fits, it is taken at once. A migration that falls back keeps t
 |---|---|
 | All | A `window` in `shunt.toml` would bar every quick edit of a large graph |
 | Those whose samples show a large key | The bug is the key that they do not show |
-| Those that reach a join, a ranking or a window | Chosen. By our reading of the operators, only those hold a key's whole change at once. A patch of groups takes a row at a time, and [has no limit on a row's time](admitted-change-rolled-back.md) any more |
+| Those that reach a join, a ranking or a window | Chosen. By our reading of the operators, only those hold a key's whole change at once. A patch of groups takes a row at a time |
 
 **What is left.** Any patch still falls back as a last resort, as after nodes have died twice in it. One that was not charged is then called late.
 

@@ -10,7 +10,6 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
@@ -129,7 +128,7 @@ class OverrunTest {
 
     @Test
     @ExpectedToFail(
-            value = "An admitted change is rolled back if one row needs more memory than a node has",
+            value = "An admitted change is rolled back if one row is too much for a node",
             withExceptions = BrokenPromise.class)
     void anAdmittedChangeIsNotAbandonedForOneRow() {
         start(Setup.steady());
@@ -143,22 +142,6 @@ class OverrunTest {
         MigrationReport ended = rehearsal.await(cluster.operator.follow(begun));
 
         promised(() -> assertThat(ended.phase()).as(ended.detail()).isNotEqualTo(Phase.ROLLED_BACK));
-    }
-
-    @Test
-    void itsRowsAreHeldToNoTime() {
-        start(Setup.steady());
-        var budget = Budget.UNLIMITED.withShare(1e-4);
-        stopTraffic();
-        rehearsal.await(cluster.operator.begin(
-                Change.GREEN.target(), new PlanOptions(false, false, true, Optional.of(budget))));
-        world.runUntil(
-                "its scans",
-                Calm.PATIENCE,
-                () -> !running.builds().scans().rowsByMigration().isEmpty());
-
-        ScanGrant scans = running.builds().scans();
-        assertThat(scans.patient()).contains(scans.rowsByMigration().keySet());
     }
 
     @Test

@@ -147,10 +147,7 @@ final class BuildDriver {
     private ScanGrant grantScans() {
         firstFillsOf(running -> running.migration().mustHurryAt(term.loop().wallMillis()))
                 .forEach(pace::free);
-        ScanGrant scans = pace.grantScans(term.loop().now());
-        return term.shape().featureLevel() >= 5
-                ? scans.patientWith(firstFillsOf(RunningMigration::canBeRequeued))
-                : scans;
+        return pace.grantScans(term.loop().now());
     }
 
     /** That is how a {@link ScanGrant} names migrations. */

@@ -1,6 +1,5 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
@@ -47,7 +46,6 @@ public final class BulkBuilder {
     private final List<Runnable> early = new ArrayList<>();
 
     private long epoch = Long.MIN_VALUE;
-    private volatile ScanGrant ofThisEpoch = ScanGrant.NONE;
 
     private record Scanner(int migration, int shard) {}
 
@@ -75,7 +73,6 @@ public final class BulkBuilder {
         if (order.advances()) {
             scansArePaused = order.scans().pauses();
         }
-        ofThisEpoch = order.scans();
         running.values().forEach(backfill -> backfill.beginEpoch(next, order));
         // What an earlier migration left unused is not the next one's.
         allowances
@@ -169,10 +166,6 @@ public final class BulkBuilder {
                 scheduler.wake();
             }
         });
-    }
-
-    NodeLimit limitOf(int migration) {
-        return ofThisEpoch.isPatientWith(migration) ? resources.limit().withAnyTimeForARow() : resources.limit();
     }
 
     AtomicLong allowance(int migration, int shard) {

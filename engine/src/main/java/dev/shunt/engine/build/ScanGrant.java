@@ -1,8 +1,6 @@
 package dev.shunt.engine.build;
 
-import dev.shunt.value.Since;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 
 /**
@@ -12,29 +10,16 @@ import java.util.Set;
  * @param rowsByMigration the engine knows a migration by its first fill, as a plan's numbers follow one another
  * @param paced the migrations that have only a share of the processors
  * @param pauses in an epoch's order, that scans only finish the pieces that they have begun, until another epoch says otherwise
- * @param patient the migrations whose rows may take any time each: those that were admitted, and that a person can cancel
  */
-public record ScanGrant(
-        Map<Integer, Long> rowsByMigration,
-        Set<Integer> paced,
-        boolean pauses,
-        @Since(5) Optional<Set<Integer>> patient) {
+public record ScanGrant(Map<Integer, Long> rowsByMigration, Set<Integer> paced, boolean pauses) {
     public static final ScanGrant NONE = new ScanGrant(Map.of(), Set.of());
 
     public ScanGrant(Map<Integer, Long> rowsByMigration, Set<Integer> paced) {
-        this(rowsByMigration, paced, false, Optional.empty());
+        this(rowsByMigration, paced, false);
     }
 
     public ScanGrant pausing() {
-        return new ScanGrant(rowsByMigration, paced, true, patient);
-    }
-
-    public ScanGrant patientWith(Set<Integer> migrations) {
-        return new ScanGrant(rowsByMigration, paced, pauses, Optional.of(migrations));
-    }
-
-    boolean isPatientWith(int migration) {
-        return patient.filter(migrations -> migrations.contains(migration)).isPresent();
+        return new ScanGrant(rowsByMigration, paced, true);
     }
 
     /** For a dataflow with one migration. */

@@ -54,7 +54,7 @@ final class ScanTask implements BuildTask {
         this.scan = scan;
         this.number = number;
         plan = scan.plan;
-        limit = builder.limitOf(migration());
+        limit = builder.resources.limit();
         allowance = plan.isPaced() ? builder.allowance(migration(), scan.shard) : new AtomicLong(Long.MAX_VALUE);
         guard = new BackgroundGuard(limit, () -> plan.backfills.stream().allMatch(RunningBackfill::hasEnded));
         work = builder.resources.pool().child("a backfill's scan", limit.bytes(), new WorkMonitor() {

@@ -28,10 +28,6 @@ public record NodeLimit(
         return new NodeLimit(bytes, epochTime, rowTime, meter, other, extraWork, times);
     }
 
-    public NodeLimit withAnyTimeForARow() {
-        return new NodeLimit(bytes, epochTime, Duration.ofNanos(Long.MAX_VALUE), meter, trail, extraWork, times);
-    }
-
     public NodeLimit counting(ExtraWork other) {
         return new NodeLimit(bytes, epochTime, rowTime, meter, trail, other, times);
     }

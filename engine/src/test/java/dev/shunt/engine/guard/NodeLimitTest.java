@@ -11,8 +11,6 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.engine.build.BuildOrder;
-import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.estimate.sample.SampleLimit;
 import dev.shunt.expression.Calls;
@@ -32,7 +30,6 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
@@ -377,23 +374,6 @@ class NodeLimitTest {
         write(1, _ -> row(1, 0, "<".repeat(50_000)));
 
         assertStopped(() -> apply(QUADRATIC_PATTERN)).hasMessageContaining("one row takes over");
-    }
-
-    @Test
-    void oneOfAnAdmittedChangeTakesItsTime() {
-        engine.within(new NodeLimit(1 << 30, Duration.ofHours(1), Duration.ZERO, METER));
-        apply("SELECT 1");
-        write(1, _ -> row(1, 0, "<".repeat(5_000)));
-        Plan plan = plan(sources(QUADRATIC_PATTERN));
-        ScanGrant grant = ScanGrant.of(10_000).patientWith(Set.of(0));
-
-        assertThat(IntStream.range(0, 100))
-                .as("epochs, of which one ends the backfill")
-                .anyMatch(_ -> {
-                    engine.finishComputing();
-                    var order = new BuildOrder(engine.status(), grant, true, Set.of());
-                    return engine.epoch(plan.transition(), List.of(), order).filled();
-                });
     }
 
     @Test
