@@ -135,6 +135,26 @@ class GrantsIT {
     }
 
     @Test
+    void aNewUserInheritsNoGrantThatWasHeldOrQueuedAtTheDrop() throws SQLException {
+        execute(admin, "CREATE USER in_hold PASSWORD 'secret'; CREATE USER in_queue PASSWORD 'secret'");
+        String held = GRAPH.replace("sum(", "max(") + GRANTS + "GRANT SELECT ON staff TO in_hold;";
+        cluster.apply(held, "--hold", "--overwrite");
+        try {
+            submit(held.replace("max(", "min(") + "GRANT SELECT ON staff TO in_queue");
+            String queued = rows(admin, "SELECT max(id) FROM shunt.migrations");
+            execute(admin, "DROP USER in_hold; DROP USER in_queue");
+            String whileQueued = outcome(admin, "CREATE USER in_queue PASSWORD 'another'");
+            assertThat(cluster.shunt("cancel", queued).exit()).isZero();
+            assertThat(whileQueued).isEqualTo("55000");
+        } finally {
+            assertThat(cluster.shunt("promote").exit()).isZero();
+        }
+
+        assertThat(outcome(admin, "CREATE USER in_hold PASSWORD 'another'")).isEqualTo("55000");
+        assertThat(outcome(admin, "CREATE USER in_queue PASSWORD 'another'")).isEqualTo("ok");
+    }
+
+    @Test
     void theCatalogsListOnlyWhatIsGranted() throws SQLException {
         for (String table : List.of("views", "freshness", "sizes", "definitions", "grants")) {
             assertThat(rows(ana, "SELECT name FROM shunt." + table + " ORDER BY 1"))
@@ -419,6 +439,13 @@ class GrantsIT {
 
     /** Without a process of its own, as every test does it. */
     private static void apply(String graph) {
+        submit(graph)
+                .migration()
+                .ifPresent(started ->
+                        assertThat(client.follow(started, _ -> {}).phase()).isEqualTo(Phase.DONE));
+    }
+
+    private static MigrationApi.ApplyReply submit(String graph) {
         var request = new MigrationApi.PlanRequest(
                 List.of(new SourceFile("graph.sql", graph)),
                 new PlanOptions(false, false, false, Optional.empty()),
@@ -427,8 +454,6 @@ class GrantsIT {
         MigrationApi.ApplyReply reply = client.apply(MigrationApi.ApplyRequest.of(
                 request.overwriting(true), UUID.randomUUID().toString(), System.getProperty("user.name")));
         assertThat(reply.problem()).isEmpty();
-        reply.migration()
-                .ifPresent(started ->
-                        assertThat(client.follow(started, _ -> {}).phase()).isEqualTo(Phase.DONE));
+        return reply;
     }
 }

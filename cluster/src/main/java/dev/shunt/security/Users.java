@@ -107,7 +107,7 @@ public record Users(
         return after(change, hasGrants, false);
     }
 
-    /** The next version. Throws if the change cannot be made. {@code hasGrants} says whether the live graph grants to a name. */
+    /** The next version. Throws if the change cannot be made. {@code hasGrants} says whether the graph or an unfinished migration grants to a name. */
     public Users after(UserChange change, Predicate<String> hasGrants, boolean inRestore) {
         Optional<Account> before = named(change.name());
         Optional<Account> after = switch (change.kind()) {
@@ -149,7 +149,7 @@ public record Users(
         if (after.isPresent() && dropped.remove(change.name()) && hasGrants.test(change.name())) {
             throw new SqlException(
                     SqlState.NOT_IN_PREREQUISITE_STATE,
-                    ("the graph still has grants to the dropped user or role \"%s\", which a new one of that name would inherit;"
+                    ("the graph, or a migration that has not ended, still has grants to the dropped user or role \"%s\", which a new one of that name would inherit;"
                                     + " delete those and apply first, or choose another name")
                             .formatted(change.name()));
         }

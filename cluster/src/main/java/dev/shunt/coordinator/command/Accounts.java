@@ -7,8 +7,8 @@ import dev.shunt.security.UserChange;
 import dev.shunt.security.Users;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -45,7 +45,7 @@ final class Accounts {
                 .isPresent()) {
             throw changedMeanwhile();
         }
-        Users next = users.after(change, this::hasGrants, isInRestore());
+        Users next = users.after(change, hasGrants(), isInRestore());
         return term.append(new Step.ChangeUsers(next)).thenApply(verdict -> {
             if (!verdict.applied()) {
                 throw changedMeanwhile();
@@ -66,10 +66,10 @@ final class Accounts {
         });
     }
 
-    private boolean hasGrants(String name) {
+    private Predicate<String> hasGrants() {
         return term.shape().featureLevel() >= Users.DROPPED_NAMES_LEVEL
-                && term.state().journal().live().catalog().grants().byName().values().stream()
-                        .anyMatch(grant -> grant.isTo(Set.of(name)));
+                ? Grantees.in(term.state().journal())::contains
+                : _ -> false;
     }
 
     private boolean isInRestore() {
