@@ -15,9 +15,13 @@ import dev.shunt.value.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.function.IntFunction;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class GraphReaderTest {
     private static final SourceFile ORDERS =
@@ -39,6 +43,18 @@ class GraphReaderTest {
                 new ColumnDefinition("line", Type.SMALLINT, true, new Constant(null, Type.SMALLINT)),
                 new ColumnDefinition("Order", Type.BIGINT, true, new Constant(null, Type.BIGINT)));
         assertThat(graph.tables()).contains(new TableDefinition("Lines", columns, List.of(2, 1)));
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"SELECT count(*) FROM t GROUP BY %s", "SELECT id FROM t ORDER BY %s LIMIT 1"})
+    void limitsKeysAsItDoesColumns(String query) {
+        IntFunction<String> graph = keys -> "CREATE TABLE t (id INT PRIMARY KEY); CREATE VIEW v AS "
+                + query.formatted(IntStream.rangeClosed(1, keys)
+                        .mapToObj(key -> "id + " + key)
+                        .collect(Collectors.joining(",")));
+
+        assertThat(read(graph.apply(1664)).views()).hasSize(1);
+        assertThatThrownBy(() -> read(graph.apply(1665))).hasMessageContaining("1664 keys");
     }
 
     @Test

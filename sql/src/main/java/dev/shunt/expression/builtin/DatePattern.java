@@ -7,6 +7,7 @@ import static dev.shunt.value.Gregorian.MICROS_PER_SECOND;
 import dev.shunt.value.Gregorian;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.Timestamp;
 import java.time.DayOfWeek;
 import java.time.Month;
@@ -24,6 +25,10 @@ public final class DatePattern {
     private static final Pattern TIME_FIELD = Pattern.compile("(?i)HH|MI|SS|MS|US|[AP]M");
     private static final int LONGEST_NAME = 9;
     private static final int ABBREVIATION = 3;
+    private static final int LONG_PATTERN = 256;
+
+    /** With the text that it gives. */
+    private static final long BYTES_PER_PART = 128;
 
     private interface Part {
         String format(int days, long time);
@@ -32,9 +37,11 @@ public final class DatePattern {
     private final List<Part> parts = new ArrayList<>();
 
     public DatePattern(String pattern) {
+        reserveParts(pattern);
         Matcher part = PART.matcher(pattern);
         int end = 0;
         while (part.find()) {
+            Supervision.check();
             end = part.end();
             boolean padded = part.group("compact") == null;
             String name = part.group("name");
@@ -54,6 +61,13 @@ public final class DatePattern {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "to_char does not support the pattern \"" + pattern.substring(end) + "\"");
+        }
+    }
+
+    /** Each character of a pattern can become a part of its own. */
+    static void reserveParts(String pattern) {
+        if (pattern.length() >= LONG_PATTERN) {
+            Supervision.reserve(BYTES_PER_PART * pattern.length());
         }
     }
 

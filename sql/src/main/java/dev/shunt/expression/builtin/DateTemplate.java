@@ -5,6 +5,7 @@ import dev.shunt.value.Gregorian;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import dev.shunt.value.Timestamp;
 import dev.shunt.value.Zone;
 import dev.shunt.value.ZonedTimestamp;
@@ -45,9 +46,11 @@ public final class DateTemplate {
     private final List<Part> parts = new ArrayList<>();
 
     public DateTemplate(String pattern) {
+        DatePattern.reserveParts(pattern);
         Matcher part = PART.matcher(pattern);
         int end = 0;
         while (part.find()) {
+            Supervision.check();
             end = part.end();
             if (part.group("field") != null) {
                 parts.add(new Part(Texts.upper(part.group("field")), false, part.group("compact") != null));

@@ -12,11 +12,14 @@ public final class LikePattern {
     private static final int ANY_CHARACTER = -2;
     private static final int DANGLING_ESCAPE = -3;
 
+    /** An int in each of the copies that parsing makes. */
+    private static final long BYTES_PER_CHARACTER = 16;
+
     /** Code points, and the constants above. */
     private final int[] elements;
 
     public LikePattern(String pattern) {
-        int[] characters = pattern.codePoints().toArray();
+        int[] characters = charactersOf(pattern);
         IntStream.Builder parsed = IntStream.builder();
         for (int i = 0; i < characters.length; i++) {
             parsed.add(
@@ -30,6 +33,13 @@ public final class LikePattern {
         elements = parsed.build().toArray();
     }
 
+    private static int[] charactersOf(String pattern) {
+        if (pattern.length() >= Supervision.LARGE_CHARACTERS) {
+            Supervision.reserve(BYTES_PER_CHARACTER * pattern.length());
+        }
+        return pattern.codePoints().toArray();
+    }
+
     /** Rewrites a pattern that has another escape character, or none. */
     public static String withBackslash(String pattern, String escape) {
         if (Texts.length(escape) > 1) {
@@ -37,7 +47,7 @@ public final class LikePattern {
         }
         var out = new StringBuilder();
         boolean escaped = false;
-        for (int character : pattern.codePoints().toArray()) {
+        for (int character : charactersOf(pattern)) {
             boolean escapes = !escaped && escape.indexOf(character) == 0;
             if (escapes || (character == '\\' && !escaped)) {
                 out.append('\\');

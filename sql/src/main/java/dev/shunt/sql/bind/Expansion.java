@@ -12,6 +12,7 @@ import java.util.Collections;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Refuses a statement that would grow out of all proportion to its text. Later steps write out a WITH query wherever it
@@ -36,6 +37,7 @@ final class Expansion {
     private int furthestOffset;
 
     void countTerm(int offset) {
+        Supervision.check();
         furthestOffset = Math.max(furthestOffset, offset);
         if (++termsBound > MAX_ADDED_TERMS + (long) TERMS_PER_CHARACTER * furthestOffset) {
             throw new SourceError(offset, SqlState.LIMIT_EXCEEDED, tooLarge().getMessage());
@@ -56,6 +58,14 @@ final class Expansion {
     void checkColumns(int offset, int columns) {
         if (columns > MAX_COLUMNS) {
             throw new SourceError(offset, SqlState.LIMIT_EXCEEDED, "a query may have " + MAX_COLUMNS + " columns");
+        }
+    }
+
+    /** Keys are compared pair by pair. As in PostgreSQL, they have the limit of columns, and one that is repeated counts once. */
+    void checkKeys(int offset, Stream<Expression> keys) {
+        if (keys.distinct().limit(MAX_COLUMNS + 1).count() > MAX_COLUMNS) {
+            throw new SourceError(
+                    offset, SqlState.LIMIT_EXCEEDED, "a query may sort or group by " + MAX_COLUMNS + " keys");
         }
     }
 

@@ -11,6 +11,7 @@ import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.Lists;
 import dev.shunt.value.SqlState;
+import dev.shunt.value.Supervision;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -46,7 +47,9 @@ final class SelectBinder {
                 .toList();
         List<Expression> distinctOn =
                 select.distinctOn().stream().map(this::sortKey).toList();
+        checkKeys(Stream.concat(SortKey.values(order).stream(), distinctOn.stream()));
         List<List<Expression>> sets = groupingSets();
+        checkKeys(sets.stream().flatMap(List::stream));
 
         // Only a subquery can be correlated. Any other query's LIMIT meets its rows in their sequence.
         boolean cutsWithoutOrder = nested && page.keepsOrder() && page.cuts() && order.isEmpty();
@@ -110,13 +113,22 @@ final class SelectBinder {
                 throw SourceError.unsupported(item.offset(), "a constant in ROLLUP, CUBE or GROUPING SETS");
             }
             sets = sets.stream()
-                    .flatMap(earlier -> own.stream()
-                            .map(set -> Stream.concat(earlier.stream(), set.stream())
-                                    .distinct()
-                                    .toList()))
+                    .flatMap(earlier -> own.stream().map(set -> union(earlier, set)))
                     .toList();
         }
         return sets;
+    }
+
+    private List<Expression> union(List<Expression> first, List<Expression> second) {
+        Supervision.check();
+        List<Expression> keys =
+                Stream.concat(first.stream(), second.stream()).distinct().toList();
+        checkKeys(keys.stream());
+        return keys;
+    }
+
+    private void checkKeys(Stream<Expression> keys) {
+        block.binding().expansion().checkKeys(select.offset(), keys);
     }
 
     private BoundQuery project(List<Expression> distinctOn, List<SortKey> order, Page page) {

@@ -60,11 +60,11 @@ public final class TermBinder {
         for (Query.Item item : items) {
             if (item.value() instanceof Expr.Star star) {
                 entries.addAll(block.expand(star));
-                binding.expansion().checkColumns(star.offset(), entries.size());
             } else {
                 Expression value = bind(item.value(), clause);
                 entries.add(new Entry(item.alias().orElseGet(() -> ColumnNames.of(item.value(), subqueries)), value));
             }
+            binding.expansion().checkColumns(item.value().offset(), entries.size());
         }
         return List.copyOf(entries);
     }
