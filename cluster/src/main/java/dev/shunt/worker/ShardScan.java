@@ -2,10 +2,12 @@ package dev.shunt.worker;
 
 import dev.shunt.engine.ScannedRows;
 import dev.shunt.query.QuerySupervisor;
+import dev.shunt.query.ShardQuery;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
 import dev.shunt.value.Supervision;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
@@ -31,10 +33,11 @@ final class ShardScan implements AutoCloseable {
     private final long ticket;
     private final ScannedRows scanned = new ScannedRows(this::awaitTurn);
     private final RowCursor rows;
-    private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY, this::awaitTurn);
+    private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY, this::awaitTurn, this::beforeLongRead);
     private long pageRows;
     private boolean hasTurn;
-    private boolean counted;
+    private long heldBytes;
+    private long longReadBytes;
 
     /**
      * @param stores how many each row is made from
@@ -60,10 +63,7 @@ final class ShardScan implements AutoCloseable {
     }
 
     Rows nextPage() {
-        if (!counted) {
-            MEMORY.take(SCAN_BYTES, "a scan");
-            counted = true;
-        }
+        hold(Math.max(heldBytes, SCAN_BYTES));
         try {
             return Supervision.call(supervisor, this::readPage);
         } finally {
@@ -75,8 +75,7 @@ final class ShardScan implements AutoCloseable {
         var page = new ByteWriter();
         int count = 0;
         for (Object[] row = rows.next(); row != null; row = rows.next()) {
-            MemoryAllowance.reserveToSend(row);
-            RowCodec.writeRow(page, row);
+            write(row, page);
             count++;
             if (page.size() >= PAGE_BYTES || count == pageRows) {
                 pageRows = Math.min(PAGE_BYTES, 2 * pageRows);
@@ -86,8 +85,45 @@ final class ShardScan implements AutoCloseable {
         return new Rows(page.toByteArray(), count, true);
     }
 
+    /**
+     * The row is on the heap already, so it is counted at once. The supervisor would first wait for a turn, and any number of scans
+     * can wait. Afterwards the cursor keeps the row's batch, also while the scan is paused.
+     */
+    private void write(Object[] row, ByteWriter page) {
+        long rowBytes = MemoryAllowance.sizeOf(row);
+        long room = MemoryAllowance.roomToSend(rowBytes);
+        hold(SCAN_BYTES + room);
+        RowCodec.writeRow(page, row);
+        hold(SCAN_BYTES + Math.min(room, rowBytes));
+    }
+
+    private void hold(long bytes) {
+        if (bytes != heldBytes) {
+            ShardQuery.meter(bytes - heldBytes);
+            heldBytes = bytes;
+        }
+    }
+
+    /** So only a few scans at a time decode long rows, and the others wait with none. */
+    private void beforeLongRead(long bytes) {
+        if (!hasTurn) {
+            awaitTurn();
+        }
+        longReadBytes = bytes;
+    }
+
+    /** A scan that gives way keeps its long row, in a batch and decoded. */
+    private void holdLongRead() {
+        try {
+            hold(Math.max(heldBytes, 2 * longReadBytes));
+        } catch (SqlException noRoom) {
+            throw Supervision.refusal(noRoom);
+        }
+    }
+
     private void awaitTurn() {
         if (!hasTurn || TURNS.hasQueuedThreads()) {
+            holdLongRead();
             endTurn();
             TURNS.acquireUninterruptibly();
             hasTurn = true;
@@ -103,10 +139,7 @@ final class ShardScan implements AutoCloseable {
 
     @Override
     public void close() {
-        if (counted) {
-            MEMORY.giveBack(SCAN_BYTES);
-            counted = false;
-        }
+        hold(0);
         rows.close();
     }
 }

@@ -5,6 +5,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 
 /** Supervises one query's work on one node, one thread at a time. Only {@link #cancel} may come from another. */
 public final class QuerySupervisor implements Supervision.Supervisor {
@@ -13,12 +14,18 @@ public final class QuerySupervisor implements Supervision.Supervisor {
 
     private final MemoryAllowance memory;
     private final Runnable letOthersRun;
+    private final LongConsumer beforeLongRead;
     private volatile String cancelledBy;
     private long reservedBytes;
     private int checks;
 
     /** Now and then a long query calls {@code letOthersRun}, which may block. */
     public QuerySupervisor(MemoryAllowance memory, Runnable letOthersRun) {
+        this(memory, letOthersRun, _ -> {});
+    }
+
+    public QuerySupervisor(MemoryAllowance memory, Runnable letOthersRun, LongConsumer beforeLongRead) {
+        this.beforeLongRead = beforeLongRead;
         this.letOthersRun = letOthersRun;
         this.memory = memory;
     }
@@ -61,6 +68,11 @@ public final class QuerySupervisor implements Supervision.Supervisor {
             throw new Supervision.Abort(refusal);
         }
         reservedBytes += bytes;
+    }
+
+    @Override
+    public void beforeLongRead(long bytes) {
+        beforeLongRead.accept(bytes);
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.shunt.trace;
 
+import dev.shunt.value.Supervision;
 import dev.shunt.work.WorkContext;
 
 /**
@@ -15,6 +16,9 @@ final class BlockBuffer {
 
     /** Less than this is not worth the pool's lock. */
     private static final int UNCHARGED_BYTES = 1 << 20;
+
+    /** Only a long row makes a block this large. */
+    private static final int LONG_BLOCK_BYTES = 128 << 10;
 
     private final WorkContext.Reservation memory;
     private byte[] bytes;
@@ -37,6 +41,9 @@ final class BlockBuffer {
 
     /** Returns where in the {@link #array} there is room for a block. */
     int allocate(int length) {
+        if (length >= LONG_BLOCK_BYTES) {
+            Supervision.beforeLongRead(length);
+        }
         bytes = bytes == null ? KEPT.get() : bytes;
         if (length > bytes.length - used) {
             int capacity = Math.max(length, (int) Math.min(MOST_KEPT_BYTES, 4L * bytes.length));

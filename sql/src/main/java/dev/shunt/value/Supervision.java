@@ -40,6 +40,9 @@ public final class Supervision {
         default void hold(long bytes) {
             reserve(bytes);
         }
+
+        /** May block until it is this work's turn. */
+        default void beforeLongRead(long bytes) {}
     }
 
     /** Not a {@link SqlException}, as the shards evaluate leniently, and would turn that into NULL. */
@@ -130,6 +133,13 @@ public final class Supervision {
             Supervisor supervisor = CURRENT.get();
             supervisor.release();
             supervisor.check();
+        }
+    }
+
+    /** Call it before long rows are read, so that work which has to wait does so without them. */
+    public static void beforeLongRead(long bytes) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().beforeLongRead(bytes);
         }
     }
 

@@ -80,9 +80,15 @@ public final class MemoryAllowance {
 
     /** The same, for a row whose {@link #sizeOf size} is known. */
     public static void reserveToSend(long bytes) {
-        if (bytes >= BUFFERED_ROW_BYTES) {
-            Supervision.reserve(COPIES_TO_SEND * bytes);
+        long room = roomToSend(bytes);
+        if (room > 0) {
+            Supervision.reserve(room);
         }
+    }
+
+    /** What encoding a row of this {@link #sizeOf size} takes. It is nothing for a short row. */
+    public static long roomToSend(long bytes) {
+        return bytes >= BUFFERED_ROW_BYTES ? COPIES_TO_SEND * bytes : 0;
     }
 
     /** What one operator holds. */
