@@ -232,3 +232,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A statement that had waited long failed at a planned stop (H3-3)](long-wait-failed-at-a-handover.md)
 - [Idle connections kept their last messages (R3-8)](idle-connections-kept-messages.md)
 - [`FLUSH` named views that its user may not see (R3-10)](flush-named-hidden-views.md)
+- [Hundreds of updates of long rows ended a node (R3-9)](waiting-scans-kept-long-rows.md)
+- [A long pattern of `to_char` ended a node (R3-11)](long-patterns-fill-the-heap.md)
+- [A query with 40,000 keys outlasted its timeout (R3-12)](many-keys-outlast-the-timeout.md)
+- [A new user inherited a grant that was held at the drop (R3-13)](held-grant-inherited-by-name.md)
