@@ -26,7 +26,7 @@ and a gateway gives up 12 s after its last answer, into which a failover must st
 | | Before: unseen; unanswered | Now |
 |---|--:|--:|
 | One transaction of 18,000 rows into a chain of 30 costly views | 18.3; 0.3 | 6.1; 4.5 |
-| The same into 60 views side by side | over 30; 0.3 | 15.1; 4.7 |
+| The same into 60 views side by side | over 30; 0.3 | 12.1; 4.6 |
 | 16 writers of 200 rows each into the chain | over 29; 22.0 | 7.6; 4.4 |
 
 ## Wrong guesses
@@ -52,4 +52,7 @@ Epochs that one replay takes together count for less, as they already did for ch
 Workers could report the time for which they compute. That would cost about a third of the full rate here, and still leave 11 s, so it was not built.
 
 ## Cost
+At the full rate, in two alternating pairs of runs, writers got 16,600 and 12,400 rows a second before, and 15,500 and 17,700 now. So any loss there is within the noise.
+With no busy loops, a frozen coordinator then left writes unseen for 3.9 and 4.7 s before, and 3.6 and 5.4 s now. In the simulation, with saves of 2.5 s, the limit on the replay lets in 120 rows at a time where it let in 300.
+
 Writers are slowed sooner where checkpoints are slow, and checkpoints come up to twice as often under load. Neither has been measured on forty machines. The first large transaction of a table after a swap is answered an epoch later.

@@ -22,12 +22,12 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 ### The rest
 | Bugs | State |
 |---|---|
-| K18, K25, K44, K36 | Fixed in part. What is left has a test that is expected to fail |
-| K24, K28, K30, K34, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
 | W3, K32, K46 | Fixed in part. Left are [a hold between two checkpoints](uncounted-key-passed-max-disk.md), [all of W3, whose fix was undone](admitted-change-rolled-back.md), and [the time with both versions](admitted-change-held-writers-back.md) |
-| K26 | [Tried, and undone](heavy-write-holds-up-all-views.md): a limit on a whole transaction made a real node's lag worse |
-| K29, K35 | Not reached, and no test |
-| K12, K33, K41, K47, K48 | Not reached. Each has a test that is expected to fail. Those of K41 and K47 show only a part |
+| K18, K25, K28, K44 | Fixed in part. What is left has a test that is expected to fail |
+| K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
+| K26 | [Fixed in part](heavy-write-holds-up-all-views.md). Left are rows that cost far more than their table's earlier ones, and many costly views side by side on too few cores |
+| K29, K33, K35 | [Fixed in part](lag-on-busy-cores.md). Left is a fault in the moment in which the cores are taken. K35 was never traced, and K29 not run again on forty machines |
+| K12, K41, K47, K48 | Not reached. Each has a test that is expected to fail. Those of K41 and K47 show only a part |
 | K27 | [Fixed for a widened column of PostgreSQL](tables-wait-for-a-second-copy.md). After DDL we see no fix that keeps transactions whole. Kafka was not reached |
 | S3-7 | [A needless stop under Group Replication](needless-stops-of-debezium-sources.md). Thought over, with no fix written |
 | O2-8, P2-5 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, and a small node refuses some long statements that it ran before |
@@ -36,7 +36,7 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. Nor is M10: a broken link may have led to a folder of definitions.
 
 ### Leads
-- Under hot rows and repeated `COPY`s of 150,000 rows, on overloaded cores, two migrations stayed at 99% for 150 s. A `DELETE` outside a load once waited 9.5 s.
+- Under hot rows and repeated `COPY`s of 150,000 rows, on overloaded cores, two migrations stayed at 99% for 150 s. Six later ones beside such writes, on two cores, took 4 to 14 s. A `DELETE` outside a load once waited 9.5 s.
 - A keyless table is compared in one transaction, of 5 s for 150,000 rows.
   A quiet MySQL source without heartbeats once said `fresh`, which is right for 10 s after a transaction. The comparison stops at a `NUMERIC` NaN in a `TEXT`, MySQL's year 0, and huge numbers in its JSON; those stops may be needless.
 - A repeated group of a pattern keeps stale captures. `a{01}` matches nothing. A sum of only `-0` is `0`. `to_timestamp` ignores `TZM` without `TZH`. A CSV's last value `\.`, with no newline, ends the data.

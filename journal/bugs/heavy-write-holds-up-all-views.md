@@ -53,4 +53,5 @@ Other epochs have no allowance. If they are slow, the machines are, and a rebuil
 
 **Cost.** Views that would have finished a little later are set aside and built again, and after a second try the cheap views of that table too. One optional field.
 
-**Still open.** A transaction that is no larger than earlier ones, but whose rows cost far more, has no allowance.
+**Still open.** A transaction that is no larger than earlier ones, but whose rows cost far more, has no allowance (`SlowedWritersTest`).
+And two tries are too many on too few cores: 60 views side by side, on two cores for three nodes, left the other table 12.1 s behind, where it was over 30 s.

@@ -15,6 +15,8 @@
 
 **What is left.** The writes just before a fault are late if the cores are also taken in that moment: `FailoverAtFullRateTest.andHoweverSlowTheReplayIs`. K35's run was never traced, and K29's was not repeated on forty machines.
 Both of K29's guesses are in the simulation, where each gave 10.7 s before the fix.
+Six real nodes on two cores did not show K29: a zone that froze in a change at the full rate gave 6.4 s before the fix, and 6.5 s after it.
+The referee, with faults in the first seven changes of `parcels` and five nodes on three cores, saw a lag of 5.1 s and a stall of 2.7 s. All were single runs.
 
 **Cost.** See [the window](../lag-window.md#cost). One more endpoint.
 

@@ -17,7 +17,7 @@
 **Fix.** From feature level 5 a live output has such a twin. A stamp in mid-load gives the twin's changes a position, and retracts them from the output's pending ones.
 What is pending at the end is then just what the load changes in the view that subscribers have. Changes from before the load are kept in a trace of their own, and go with the first stamp: they may be a whole earlier load, too many to copy.
 
-**What is left.** An output that goes live in mid-load, as when a hold is promoted, has no twin. Its subscribers wait for the load's end, with `01U01`.
+**What is left.** An output that goes live in mid-load, as when a hold is promoted, has no twin. Its subscribers wait for the load's end, with `01U01` (`BesideALoadTest.soItDoesIfItsViewWasPromotedMeanwhile`).
 
 **Cost.** The other writes' changes are written twice more during a load, and checkpoints come twice a second then too. One optional field.
 

@@ -5,6 +5,7 @@ import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.database.Database;
@@ -17,7 +18,9 @@ import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.client.Subscriber;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -26,6 +29,7 @@ import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Other clients, while a large load of orders takes a minute of virtual time. */
 class BesideALoadTest {
@@ -65,6 +69,31 @@ class BesideALoadTest {
         promised(() -> assertThat(inTime)
                 .as("the subscriber had the write during the load")
                 .isTrue());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K28: an output that goes live in the middle of a load has no twin",
+            withExceptions = BrokenPromise.class)
+    void soItDoesIfItsViewWasPromotedMeanwhile() {
+        PlanOptions hold = new PlanOptions(false, false, true, Optional.empty()).holding(true);
+        var held = rehearsal.await(cluster.operator
+                .begin(Definition.WITH_CHANGELOGS.toggle(Feature.COARSE_SPREAD), hold)
+                .thenCompose(begun -> cluster.operator.follow(begun.orElseThrow())));
+        Client.Reading basis = beginTheLoad();
+        rehearsal.await(cluster.operator.promote(held.id()));
+        var written = (Database.Outcome.Committed) rehearsal.await(
+                client.write(basis, List.of(new Put("orders", 10_000, List.of(1, 99, 1), 1))));
+        var subscriber = new Subscriber(rehearsal.world, "spread");
+
+        rehearsal.world.runFor(Rehearsal.FRESHNESS);
+        var _ = subscriber.catchUp(client);
+        rehearsal.world.runFor(Rehearsal.FRESHNESS);
+
+        assertThat(cluster.log.witness().hasUnpublishedLargeLoad()).isTrue();
+        var position = new ChangePosition(
+                cluster.state().journal().live().number(), written.point().position());
+        promised(() -> assertThat(subscriber.hasReached(position)).isTrue());
     }
 
     /** Without them a node cannot commit the updates of a hot row together. Each runs alone, and all but one in an epoch conflict. */

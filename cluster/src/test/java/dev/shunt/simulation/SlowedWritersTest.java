@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Epochs take far longer than any before them. Each write is still answered within ten seconds, and shows within ten more. */
 class SlowedWritersTest {
@@ -54,6 +55,21 @@ class SlowedWritersTest {
         writers.keepWriting("notes", 1, ofSeconds(1));
 
         writers.assertBothPromisesFor(ofSeconds(40));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A table's window goes by what its earlier rows cost",
+            withExceptions = AssertionError.class)
+    void andThoughRowsCostFarMoreThanTheirTablesEarlierOnes() {
+        var writers = new Writers(3);
+        writers.write("customers", 3_800);
+        writers.world.runFor(ofSeconds(2));
+        writers.charge(epoch -> ofMillis(7).multipliedBy(rowsOf(epoch)), Duration.ZERO);
+
+        writers.write("customers", 3_800);
+
+        writers.assertBothPromisesFor(ofSeconds(20));
     }
 
     /** K29. */
