@@ -20,6 +20,9 @@ Writers may add any number of rows while it is held. So it cannot be fresh, with
 
 **Cost.** It cannot be read or compared once it is freed, and its promotion takes a whole build. Two new steps at feature level 5; below that it is still rolled back.
 
+An independent test (model-run) promoted one that had come to need 4.6 GB on a disk of 600 MB, and writers were stopped for 20 s. That build is now judged against the free disk first, and the hold is rolled back if it cannot fit.
+Three more of its finds are open. A row that came during the hold and fails rolls the promotion back. An interrupted promotion leaves a hold without its limit. And, as in `b213ac10`, a `GROUP BY` at a share of 0.5% took 26 MB under a bound of 8.5 MB, probably as it saves a run each second.
+
 ## The row
 **Tried, and undone.** We lifted the limit on a row's time for changes that a person can cancel. On a real node, a view with a pattern of 30 s for one row then went live after 92 s.
 Beside a row that would have taken hours, a write showed within 0.04 s, and `cancel` freed the core.

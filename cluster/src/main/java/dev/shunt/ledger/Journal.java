@@ -374,7 +374,7 @@ public record Journal(
     }
 
     Optional<Journal> refillHold(Step.RefillHold step, CommitPoint committed, long generation) {
-        var again = new Step.Requeue(step.migration(), "it is built again, to be promoted", step.atMillis());
+        var again = new Step.Requeue(step.migration(), Restart.FOR_A_PROMOTION, step.atMillis());
         return running(step.migration())
                 .filter(RunningMigration::isFreed)
                 .flatMap(_ -> requeue(again, committed, generation, _ -> Optional.empty()));

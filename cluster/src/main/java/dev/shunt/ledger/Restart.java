@@ -28,6 +28,13 @@ public record Restart(
         Optional<Long> windowEndsAtMillis,
         @Since(5) Optional<HoldLimit> holdLimit) {
 
+    static final String FOR_A_PROMOTION = "it is built again, to be promoted";
+
+    /** Whether it is of a hold that was freed. That has outgrown all that was judged when it was admitted. */
+    public boolean isForAPromotion() {
+        return reason.equals(FOR_A_PROMOTION);
+    }
+
     /** What is left of its window, if that can still be kept. Later migrations must then leave it room. */
     public Optional<Long> windowLeft(long nowMillis, double upperSeconds) {
         return windowEndsAtMillis.map(end -> end - nowMillis).filter(millis -> millis >= 1000 * upperSeconds);

@@ -90,6 +90,31 @@ class GrowingHoldTest implements Observer {
     }
 
     @Test
+    void itsPromotionStartsNoBuildThatWouldFillADisk() {
+        long held = holdAndWrite();
+        rehearsal.enlargeSamples(_ -> true, 1e22);
+
+        MigrationReport ended = rehearsal.await(cluster.operator.promote(held));
+
+        assertThat(ended.phase()).isEqualTo(Phase.ROLLED_BACK);
+        assertThat(ended.detail()).contains("Free some disk");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A freed hold whose promotion is interrupted stays held, with no limit on disk",
+            withExceptions = BrokenPromise.class)
+    void anInterruptedPromotionLeavesNoHoldWithoutItsLimit() {
+        long held = holdAndWrite();
+
+        rehearsal.await(cluster.operator.askToPromote(held));
+        rehearsal.world.runFor(ofSeconds(20));
+
+        promised(() -> assertThat(cluster.state().journal().running())
+                .allMatch(hold -> hold.holdLimit().isPresent()));
+    }
+
+    @Test
     void itKeepsItsLimitIfItBeginsAgain() {
         long held = hold();
         beginAgain(held);

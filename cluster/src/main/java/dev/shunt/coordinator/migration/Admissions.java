@@ -420,7 +420,10 @@ public final class Admissions {
         return rule(candidate, look, Duration.ZERO)
                 .thenCompose(first -> confirm(candidate, look, excuse.apply(first)))
                 .thenApply(
-                        beginsAgain(journal, request) || buildsImported(request, planned)
+                        restartOf(journal, request)
+                                                .filter(restart -> !restart.isForAPromotion())
+                                                .isPresent()
+                                        || buildsImported(request, planned)
                                 ? Ruling::whateverTheEstimate
                                 : excuse)
                 .thenCompose(ruling -> secondCopy(journal, request, planned, ruling, keys)
