@@ -11,7 +11,7 @@ A scan that only filtered needed no turn, so hundreds made their documents' tree
 Counting alone saved the node from the updates, but not from the filters, and it refused 12 of 30 readers. With the turn, all 30 succeed.
 
 **Cost.** A lookup of a long row waits for a turn. More of a large crowd get `53200`: of 400 updates of 40 such rows each, 19 succeeded, against 65 when the old node survived.
-Crowds that name their keys wait where they were refused: beside a build on the same three cores, most of 200 deletions of 40 rows each had not ended after 110 s.
+Crowds that name their keys wait where they were refused:, most of 200 deletions of 40 rows each had not ended after 110 s.
 
 **Left.** Rows that no checkpoint has moved to a file yet are read without a turn. The tree of the document that a scan works on is not counted.
 
