@@ -22,12 +22,13 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 ### The rest
 | Bugs | State |
 |---|---|
+| K41, T2 | [Fixed in part](conversion-starts-migrations-over.md): a conversion still starts migrations over |
 | K18, K25, K44, K36 | Fixed in part. What is left has a test that is expected to fail |
 | K24, K28, K30, K34, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
 | W3, K32 | Fixed in part. Left are [a row that needs more memory than a node has](admitted-change-rolled-back.md), and [the time with both versions](admitted-change-held-writers-back.md) |
 | K26 | [Tried, and undone](heavy-write-holds-up-all-views.md): a limit on a whole transaction made a real node's lag worse |
 | K29, K35 | Not reached, and no test |
-| K12, K32, K33, K41, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K41, K46 and K47 show only a part |
+| K12, K32, K33, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K46 and K47 show only a part |
 | K27 | [Fixed for a widened column of PostgreSQL](tables-wait-for-a-second-copy.md). After DDL we see no fix that keeps transactions whole. Kafka was not reached |
 | S3-7 | [A needless stop under Group Replication](needless-stops-of-debezium-sources.md). Thought over, with no fix written |
 | O2-8, P2-5 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, and a small node refuses some long statements that it ran before |

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param allowedRowsPerSecond its share of the cluster, if it had one
  * @param windowEndsAtMillis present if it had a window
  * @param holdLimit present if it is a hold that keeps its limit on disk
+ * @param wasHeldAtMillis present if it is a hold that had been ready
  */
 public record Restart(
         String reason,
@@ -26,7 +27,8 @@ public record Restart(
         long generation,
         Optional<Double> allowedRowsPerSecond,
         Optional<Long> windowEndsAtMillis,
-        @Since(5) Optional<HoldLimit> holdLimit) {
+        @Since(5) Optional<HoldLimit> holdLimit,
+        @Since(5) Optional<Long> wasHeldAtMillis) {
 
     /** What is left of its window, if that can still be kept. Later migrations must then leave it room. */
     public Optional<Long> windowLeft(long nowMillis, double upperSeconds) {

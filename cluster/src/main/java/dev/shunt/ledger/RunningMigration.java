@@ -25,7 +25,8 @@ public record RunningMigration(
         int refusedSteps,
         Optional<Standstill> standstill,
         Optional<Long> heldAtMillis,
-        @Since(5) Optional<String> freedBecause) {
+        @Since(5) Optional<String> freedBecause,
+        @Since(5) Optional<Long> wasHeldAtMillis) {
     /** The plan that is being carried out: the migration's own, or the way back from it. */
     public Plan plan() {
         return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
@@ -86,9 +87,21 @@ public record RunningMigration(
         return freedBecause.isPresent();
     }
 
+    /** Present if it is a hold that has been ready, even before it began again. A failing row then only keeps it from being promoted. */
+    public Optional<Long> firstHeldAtMillis() {
+        return wasHeldAtMillis.or(() -> heldAtMillis);
+    }
+
     RunningMigration freed(String reason) {
         return new RunningMigration(
-                migration, swapped, progress.unfinished(), refusedSteps, standstill, heldAtMillis, Optional.of(reason));
+                migration,
+                swapped,
+                progress.unfinished(),
+                refusedSteps,
+                standstill,
+                heldAtMillis,
+                Optional.of(reason),
+                wasHeldAtMillis);
     }
 
     /** Present for a hold with a limit on disk. */
@@ -120,16 +133,25 @@ public record RunningMigration(
     }
 
     RunningMigration with(FillProgress later) {
-        return new RunningMigration(migration, swapped, later, refusedSteps, standstill, heldAtMillis, freedBecause);
+        return new RunningMigration(
+                migration, swapped, later, refusedSteps, standstill, heldAtMillis, freedBecause, wasHeldAtMillis);
     }
 
     RunningMigration heldAt(long atMillis) {
         return new RunningMigration(
-                migration, swapped, progress, refusedSteps, standstill, Optional.of(atMillis), freedBecause);
+                migration,
+                swapped,
+                progress,
+                refusedSteps,
+                standstill,
+                Optional.of(atMillis),
+                freedBecause,
+                wasHeldAtMillis);
     }
 
     RunningMigration swappedIn() {
-        return new RunningMigration(migration, true, progress, refusedSteps, standstill, heldAtMillis, freedBecause);
+        return new RunningMigration(
+                migration, true, progress, refusedSteps, standstill, heldAtMillis, freedBecause, wasHeldAtMillis);
     }
 
     /** For a rebuild that has not swapped. */
@@ -141,12 +163,20 @@ public record RunningMigration(
                 refusedSteps,
                 standstill.map(stopped -> stopped.undone(step)),
                 heldAtMillis,
-                freedBecause);
+                freedBecause,
+                wasHeldAtMillis);
     }
 
     RunningMigration withRefusedSteps(int more) {
         return new RunningMigration(
-                migration, swapped, progress, refusedSteps + more, standstill, heldAtMillis, freedBecause);
+                migration,
+                swapped,
+                progress,
+                refusedSteps + more,
+                standstill,
+                heldAtMillis,
+                freedBecause,
+                wasHeldAtMillis);
     }
 
     /** The views that stand still for it, if it is a rebuild. */

@@ -123,7 +123,9 @@ final class CarriedJournal {
                 0,
                 Optional.empty(),
                 Optional.empty(),
-                Optional.empty());
+                Optional.empty(),
+                Optional.of(migration.submission().atMillis())
+                        .filter(_ -> migration.stage() == UnfinishedMigration.Stage.HELD));
         return new QueuedMigration(
                 migration.id(),
                 as(Submission.class, migration.submission()),
