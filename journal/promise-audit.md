@@ -1145,3 +1145,14 @@ In 54,459 transactions, 84,684 reads and 243 changes, no answer was wrong and no
 | (cg) | `slow`, **P3, P49** | Whole scans lacked a write for up to 11.9 s, once with no fault | Not traced |
 | (ch) | `subscribers`, **P26, P85, P86** | A view was still set aside after 75 s, and the scenario ended with two subscribers behind | Its rebuild made progress, and took 70 s. The subscribers were not traced |
 | (ci) | `zones` | Six new nodes on three cores were not healthy within a minute | Their first leader went unanswered for 2.7 s. Not traced further |
+
+## 2027-01-09: resuming, with the strict judge of P6
+One or two at a time on four cores, beside other tests, at a load of up to 184. Seeds 9173, 477479 and 899020 ran on 587856fb's change before it was rebased, and the rest at 587856fb.
+**`elections`, `rolling` and `mixture` held P6, P41 and P81 with seeds 899020, 958630, 581019, 407892 and 877626.** So did `rolling` with 9173, which had just broken P81
+at 8c36e1e0, and `subscribers` with 477479. `self_check` blamed all 39 records rightly. Three runs of `mixture` broke other promises, and none was run again.
+
+| Seed | Broken | What happened | Cause |
+|---|---|---|---|
+| 958630 | **P3, P25** | A lag of 10.0 s after a kill, beside a `COPY` | Not traced |
+| 407892 | **P3, P10, P25** | A lag of 20.6 s and a wait to write of 19.2 s, after a kill beside a `COPY` | Not traced |
+| 877626 | **P3, P5, P10, P25, P34, P44** | Lags of up to 10.9 s. An `apply` passed the check's 240 s, queued behind a rebuild of 228 s | That rebuild showed no kept row in seven generations, and read 1,116,590 again. P6's judge does not look at it. Whether its ranges never ended, or the pause of scans slowed it, is not known |
