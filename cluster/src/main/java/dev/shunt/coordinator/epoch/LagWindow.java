@@ -91,6 +91,7 @@ public final class LagWindow {
     private final Deque<Write> timely = new ArrayDeque<>();
 
     private final Deque<Write> inDoubt = new ArrayDeque<>();
+    private final Deque<WriteSize> onTheirWay = new ArrayDeque<>();
     private CommitPoint newest = CommitPoint.START;
     private long version;
 
@@ -109,10 +110,12 @@ public final class LagWindow {
 
     /** It is on its way to the log, until {@link #appended}. */
     public void appending(WriteSize size) {
+        onTheirWay.addLast(size);
         size.rows().forEach((id, rows) -> table(id).appending += rows);
     }
 
     public void appended(WriteSize size) {
+        onTheirWay.removeFirstOccurrence(size);
         size.rows().forEach((id, rows) -> table(id).appending -= rows);
     }
 
@@ -165,12 +168,16 @@ public final class LagWindow {
 
     /** The tables of which one transaction, that ends between the two points, has more rows than are known to show in time. */
     List<StoreId> untriedBetween(CommitPoint from, CommitPoint to) {
-        return unseen().filter(write -> to.covers(write.point) && !from.covers(write.point))
+        Stream<StoreId> known = unseen().filter(write -> to.covers(write.point) && !from.covers(write.point))
                 .flatMap(write -> write.rows.stream())
                 .filter(Rows::untried)
-                .map(rows -> rows.table.id)
-                .distinct()
-                .toList();
+                .map(rows -> rows.table.id);
+        // An epoch can find a write in the ledger before the log has answered for it.
+        Stream<StoreId> unanswered = onTheirWay.stream()
+                .takeWhile(_ -> !newest.covers(to))
+                .flatMap(size ->
+                        size.rows().keySet().stream().filter(id -> size.rows().get(id) > table(id).proven));
+        return Stream.concat(known, unanswered).distinct().toList();
     }
 
     /** Where an epoch from this point should end, so that writes which have been acknowledged do not wait for an untried one. */
