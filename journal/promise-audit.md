@@ -1146,6 +1146,10 @@ In 54,459 transactions, 84,684 reads and 243 changes, no answer was wrong and no
 | (ch) | `subscribers`, **P26, P85, P86** | A view was still set aside after 75 s, and the scenario ended with two subscribers behind | Its rebuild made progress, and took 70 s. The subscribers were not traced |
 | (ci) | `zones` | Six new nodes on three cores were not healthy within a minute | Their first leader went unanswered for 2.7 s. Not traced further |
 
+## 2027-01-09: nine scenarios at fdb6fd53
+Seed 477479, on busy cores. **Six held, and three did not.** No answer was wrong and no write was lost. `subscribers` broke P6 by 97,657 rows, `rolling` P81 by 2 rows, and `mixture` P3 with a lag of 10.4 s.
+`PromisesIT` once failed with a lag of 10.3 s, at a load of about 100. The referee with `--faults` gave 0 wrong on `larkspur` and `parcels`, once each.
+
 ## 2027-01-09: resuming, with the strict judge of P6
 One or two at a time on four cores, beside other tests, at a load of up to 184. Seeds 9173, 477479 and 899020 ran on 587856fb's change before it was rebased, and the rest at 587856fb.
 **`elections`, `rolling` and `mixture` held P6, P41 and P81 with seeds 899020, 958630, 581019, 407892 and 877626.** So did `rolling` with 9173, which had just broken P81
@@ -1156,3 +1160,5 @@ at 8c36e1e0, and `subscribers` with 477479. `self_check` blamed all 39 records r
 | 958630 | **P3, P25** | A lag of 10.0 s after a kill, beside a `COPY` | Not traced |
 | 407892 | **P3, P10, P25** | A lag of 20.6 s and a wait to write of 19.2 s, after a kill beside a `COPY` | Not traced |
 | 877626 | **P3, P5, P10, P25, P34, P44** | Lags of up to 10.9 s. An `apply` passed the check's 240 s, queued behind a rebuild of 228 s | That rebuild showed no kept row in seven generations, and read 1,116,590 again. P6's judge does not look at it. Whether its ranges never ended, or the pause of scans slowed it, is not known |
+
+At 58ac615a the referee with `--faults` gave 0 wrong and 0 short, once each: a longest lag of 3.8 s on `larkspur` (seed 173175), and 2.6 s on `parcels` (173177).

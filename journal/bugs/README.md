@@ -22,27 +22,28 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 ### The rest
 | Bugs | State |
 |---|---|
-| W3, K32, K46 | Fixed in part. Left are [a hold between two checkpoints](uncounted-key-passed-max-disk.md), [all of W3, whose fix was undone](admitted-change-rolled-back.md), and [the time with both versions](admitted-change-held-writers-back.md) |
+| K26 | [Fixed in part](heavy-write-holds-up-all-views.md). Left are rows that cost far more than their table's earlier ones, and many costly views side by side on too few cores |
+| K29, K33, K35 | [Fixed in part](lag-on-busy-cores.md), and for a fault on busy cores only in the simulation: real nodes still lagged by up to 20.6 s. K35 was never traced, and K29 not run again on forty machines |
+| K27 | [Fixed for a widened column of PostgreSQL](tables-wait-for-a-second-copy.md). After DDL we see no fix that keeps transactions whole. Kafka was not reached |
+| K39 | Fixed in part. On overloaded cores [one rebuild kept no row in seven generations](../promise-audit.md). The fix's own pause of scans may have slowed it. No test |
+| K41, T2 | [Fixed in part](conversion-starts-migrations-over.md): a conversion still starts migrations over |
+| W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md). Promoting a freed hold can still roll it back, and an interrupted `promote` leaves it with no limit, which is new |
+| K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it (no test), [a hold between two checkpoints](uncounted-key-passed-max-disk.md), and a paced `GROUP BY` (no test) |
 | K18, K25, K28, K44 | Fixed in part. What is left has a test that is expected to fail |
 | K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
-| K26 | [Fixed in part](heavy-write-holds-up-all-views.md). Left are rows that cost far more than their table's earlier ones, and many costly views side by side on too few cores |
-| K29, K33, K35 | [Fixed in part](lag-on-busy-cores.md). Left is a fault in the moment in which the cores are taken. K35 was never traced, and K29 not run again on forty machines |
-| K12, K41, K47, K48 | Not reached. Each has a test that is expected to fail. Those of K41 and K47 show only a part |
-| K41, T2 | [Fixed in part](conversion-starts-migrations-over.md): a conversion still starts migrations over |
-| K18, K25, K44, K36 | Fixed in part. What is left has a test that is expected to fail |
-| K24, K28, K30, K34, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
-| W3, K32 | Fixed in part. Left are [a row that needs more memory than a node has](admitted-change-rolled-back.md), and [the time with both versions](admitted-change-held-writers-back.md) |
-| K26 | [Tried, and undone](heavy-write-holds-up-all-views.md): a limit on a whole transaction made a real node's lag worse |
-| K29, K35 | Not reached, and no test |
-| K12, K32, K33, K46 to K48 | Not reached. Each has a test that is expected to fail. Those of K46 and K47 show only a part |
-| K27 | [Fixed for a widened column of PostgreSQL](tables-wait-for-a-second-copy.md). After DDL we see no fix that keeps transactions whole. Kafka was not reached |
+| K12, K47's slow cores, K48 | Not reached. Each has a test that is expected to fail |
 | S3-7 | [A needless stop under Group Replication](needless-stops-of-debezium-sources.md). Thought over, with no fix written |
-| O2-8, P2-5 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, and a small node refuses some long statements that it ran before |
-| T1 to T12, and the six older probes that cannot run | Not reached. Nor has the promise check been taught the new kinds of request |
+| L3-1 | [A grant is late just after a link is cut](grant-is-late-after-a-cut.md). Not reached, and no test |
+| O2-8, P2-5, R3-9 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, a small node refuses some long statements that it ran before, and [crowds on long rows wait for minutes](waiting-scans-kept-long-rows.md) |
+| T3 to T7, T9, T12, and the six older probes that cannot run | Not reached. T7's original input fails today. Nor has the promise check been taught the new kinds of request |
 
 K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. Nor is M10: a broken link may have led to a folder of definitions.
 
 ### Leads
+- **A node ended twice for no known reason, and its log was not kept:** once after a pause, and once after a `cancel` while a large view was compared. Over fifty more such cancels did not repeat it.
+- A pause of all nodes counts towards a transaction's allowance, and another table's cheap views may be set aside with it. A node that is reached only through a third is not told when it may stop.
+- The check for MySQL's lost commits sees only each server's highest GTID. A name that is dropped while an `apply` is being planned may keep that grant. Long rows that are not yet in a file are read without a turn.
+- An `apply` without limits estimated 2.3M rows where 9.6M were due, filled the disk, and stopped writes for 26 s.
 - Under hot rows and repeated `COPY`s of 150,000 rows, on overloaded cores, two migrations stayed at 99% for 150 s. Six later ones beside such writes, on two cores, took 4 to 14 s. A `DELETE` outside a load once waited 9.5 s.
 - A keyless table is compared in one transaction, of 5 s for 150,000 rows.
   A quiet MySQL source without heartbeats once said `fresh`, which is right for 10 s after a transaction. The comparison stops at a `NUMERIC` NaN in a `TEXT`, MySQL's year 0, and huge numbers in its JSON; those stops may be needless.
@@ -60,8 +61,12 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 | Of looking at the origin | S2-1 to S2-10. The tester saw each pass afterwards |
 | Of large transactions and catching up | L2-1 to L2-3, one of them a regression |
 | Of restores, vouches and the upgrade | D2-1 to D2-3, one of them a regression |
+| Of `8c36e1e0`: histories against all promises, sources and sinks, and rights and limits, for about an hour each | 21: H3-1 to H3-3, S3-1 to S3-8, R3-1 to R3-10. All are fixed but S3-7. Their leads gave R3-11 to R3-13 |
+| Of the fixes of sources, packed values, planned stops and the planner | Three, one of them a regression. S3-5's first fix had missed its usual timing. All are fixed |
+| Of admission and holds | Five, four of them caused by the fixes. One fix was undone, one find is fixed in the simulation only, and three are open |
+| Of the lag window, relays and saved progress | L3-1, and [L3-2](first-large-transaction-had-no-allowance.md), which is fixed |
 
-No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of K23, K34, K36, K43, N-R1, N-R2, the remainders of D1 and D3, the wiped founder, and resumed rounds.
+No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of H3-2, H3-3, R3-4 to R3-13, L3-2, K23, K32, K34, K41, K43 to K46, N-R1, N-R2, the remainders of D1 and D3, the wiped founder, and resumed rounds.
 With the fix taken out, the tests of these bugs of sources were seen to fail: I1 to I18; K4 to K9 and K22; S2-3 to S2-8, and S2-1's table without a key. I2, I8 and I18 share one test, which fails at its first table. S2-2, S2-9 and S2-10 were not tried.
 Not run without their fixes were `CrowdedNodeIT`, `UpgradeIT`'s case of mended calls, the dbt filter's, D2-2's or D2-3's.
 Checking a waiting load's copies again and giving a node's number a new address have no test in the build.
@@ -69,7 +74,7 @@ Checking a waiting load's copies again and giving a node's number a new address 
 Half an hour of uneven writes with kills gave no false stop of a source, for PostgreSQL and for MySQL with and without GTIDs. That was before the fixes of S2-1 to S2-10.
 Nor did `scripts/soak-sources 30` once all types were compared: 36 kills and 108,000 transactions. One of its MySQL writers had deadlocked, so that run ended before its last comparison of the tables. A second run, of 22 minutes and 27 kills, ended with equal tables.
 At `fdb6fd53`, all 27 probes of sources pass. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
-MariaDB, a failover of the origin and large tables were not tried. Of the 77 other probes, 76 pass there. A6's waits for a call that `apply` no longer makes; a checked copy passes.
+Of the 77 other probes, 76 pass at `58ac615a`. A6's waits for a call that `apply` no longer makes; a checked copy passed at `fdb6fd53`.
 
 [The promise check's runs](../promise-audit.md) are recorded apart. What the fixes cost in speed is not measured.
 
@@ -80,6 +85,7 @@ The independent tests above read the changes to existing tests, and found these 
 - `DebeziumOriginIT`'s four expected failures now pass with a stop after the wrong row has landed. The offset's case starts over, up to three times, if the source stops for the restart instead.
 - `DebeziumCrashIT` no longer kills Connect while that has emptied its file of offsets. The case that replaces it has made-up records.
 
+`AdmissionIT` now expects an outgrown hold to be freed, and `MySqlDdlTest` a list of new columns to pass. Nobody else has read the two changed cases of `SpotCheckTest`, or K41's of `SetAsideRebuildsTest`.
 What `SuspectDiskTest`, `CostlyLoadTest` and `SetAsideRebuildsTest` had lost is covered again. `WriteAudit`, `ReadAudit`, `MigrationAudit`, `Outpacing` and `BufferedWritesTest` allow what writes beside loads and catching up now do. `DeleteLocksIT` replaces an expected failure on which PostgreSQL would hang too; nobody else has read it.
 [Three simulations rested on luck](simulations-rested-on-luck.md).
 
@@ -243,3 +249,5 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A long pattern of `to_char` ended a node (R3-11)](long-patterns-fill-the-heap.md)
 - [A query with 40,000 keys outlasted its timeout (R3-12)](many-keys-outlast-the-timeout.md)
 - [A new user inherited a grant that was held at the drop (R3-13)](held-grant-inherited-by-name.md)
+- [No budget could be used on a table with rows of a few kB (R3-7)](long-rows-gave-no-samples.md)
+- [On an idle cluster, a large transaction had no allowance (L3-2)](first-large-transaction-had-no-allowance.md)
