@@ -4,7 +4,10 @@
 
 **How it showed.** The test's steps, in a loop on two clusters that shared two cores, failed once in 54 stops. The node's last line was "no other node can take its shards", 0.9 s after a generation had started on the two others.
 
-**Cause.** The coordinator let a node go as soon as the leaders that it would choose at that moment included it. A stopping node ranked with one that is slow, or merely suspected of it, as a coordinator that has just begun often is.
+**Likely cause.** A probe read the ledger's latest epoch, and then asked whether the node may stop. If the new generation published in between, the node was let go while it still had the probe's latest epoch. It took that to mean that nobody had its shards.
+The verdict is now taken first. This race has no test in the build, as the simulation has one thread.
+
+**A first guess** was a real bug, but not all: with the fixes below, the loop failed in the same way once in 57 stops. The coordinator let a node go as soon as the leaders that it would choose at that moment included it. A stopping node ranked with one that is slow, or merely suspected of it, as a coordinator that has just begun often is.
 One probe with that verdict ended the process. A call to a process that has ended waits for a connection, so the error can blame slowness.
 
 Reading the code showed two more ways to the same error:

@@ -155,6 +155,8 @@ public final class Prober {
     }
 
     private Probe probeFor(NodeId node) {
+        // The ledger moves on meanwhile. A node that is let go, and still has the probe's latest epoch, leaves at once.
+        boolean isLetGo = mayStop.test(node);
         ClusterState state = term.state();
         var assigned = new TreeSet<ShardId>();
         var repairs = new TreeMap<ShardId, NodeId>();
@@ -189,7 +191,7 @@ public final class Prober {
                 roster.slowIn(node),
                 term.ledger().keptFiles(),
                 relieved(),
-                mayStop.test(node),
+                isLetGo,
                 Optional.of(term.loop().now().toNanos())
                         .filter(_ -> term.shape().featureLevel() >= Lease.LEVEL));
     }
