@@ -26,7 +26,7 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 | K29, K33, K35 | [Fixed in part](lag-on-busy-cores.md), and for a fault on busy cores only in the simulation: real nodes still lagged by up to 20.6 s. K35 was never traced, and K29 not run again on forty machines |
 | K27 | [Fixed for a widened column of PostgreSQL](tables-wait-for-a-second-copy.md). After DDL we see no fix that keeps transactions whole. Kafka was not reached |
 | K39 | Fixed in part. On overloaded cores [one rebuild kept no row in seven generations](../promise-audit.md). The fix's own pause of scans may have slowed it. No test |
-| K41, T2 | [Fixed in part](conversion-starts-migrations-over.md): a conversion still starts migrations over |
+| K41, T2 | [Tried, and undone](conversion-starts-migrations-over.md): the fix stopped every conversion that has a hold |
 | W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md). Promoting a freed hold can still roll it back, and an interrupted `promote` leaves it with no limit, which is new |
 | K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it (no test), [a hold between two checkpoints](uncounted-key-passed-max-disk.md), and a paced `GROUP BY` (no test) |
 | K18, K25, K28, K44 | Fixed in part. What is left has a test that is expected to fail |
@@ -66,7 +66,7 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 | Of admission and holds | Five, four of them caused by the fixes. One fix was undone, one find is fixed in the simulation only, and three are open |
 | Of the lag window, relays and saved progress | L3-1, and [L3-2](first-large-transaction-had-no-allowance.md), which is fixed |
 
-No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of H3-2, H3-3, R3-4 to R3-13, L3-2, K23, K32, K34, K41, K43 to K46, N-R1, N-R2, the remainders of D1 and D3, the wiped founder, and resumed rounds.
+No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of H3-2, H3-3, R3-4 to R3-13, L3-2, K23, K32, K34, K43 to K46, N-R1, N-R2, the remainders of D1 and D3, the wiped founder, and resumed rounds.
 With the fix taken out, the tests of these bugs of sources were seen to fail: I1 to I18; K4 to K9 and K22; S2-3 to S2-8, and S2-1's table without a key. I2, I8 and I18 share one test, which fails at its first table. S2-2, S2-9 and S2-10 were not tried.
 Not run without their fixes were `CrowdedNodeIT`, `UpgradeIT`'s case of mended calls, the dbt filter's, D2-2's or D2-3's.
 Checking a waiting load's copies again and giving a node's number a new address have no test in the build.
@@ -85,7 +85,7 @@ The independent tests above read the changes to existing tests, and found these 
 - `DebeziumOriginIT`'s four expected failures now pass with a stop after the wrong row has landed. The offset's case starts over, up to three times, if the source stops for the restart instead.
 - `DebeziumCrashIT` no longer kills Connect while that has emptied its file of offsets. The case that replaces it has made-up records.
 
-`AdmissionIT` now expects an outgrown hold to be freed, and `MySqlDdlTest` a list of new columns to pass. Nobody else has read the two changed cases of `SpotCheckTest`, or K41's of `SetAsideRebuildsTest`.
+`AdmissionIT` now expects an outgrown hold to be freed, and `MySqlDdlTest` a list of new columns to pass. Nobody else has read the two changed cases of `SpotCheckTest`.
 What `SuspectDiskTest`, `CostlyLoadTest` and `SetAsideRebuildsTest` had lost is covered again. `WriteAudit`, `ReadAudit`, `MigrationAudit`, `Outpacing` and `BufferedWritesTest` allow what writes beside loads and catching up now do. `DeleteLocksIT` replaces an expected failure on which PostgreSQL would hang too; nobody else has read it.
 [Three simulations rested on luck](simulations-rested-on-luck.md).
 

@@ -1,19 +1,11 @@
-# K41, T2: a conversion starts migrations over, beyond their budgets
+# A conversion starts migrations over (K41, T2)
 
-**Found by** a review of changed tests (model-run).
+**Open.** It is among the known bugs of `b213ac10`. A conversion keeps only the tables, so an unfinished migration begins again, builds the live views with its own, and can pass `--max-disk`.
 
-**How it showed.** After a conversion, an unfinished migration began again, and built all views with its own, whatever its budget. A hold was
-rolled back if its new view failed on a row that had come while it was held.
+**Refusing to convert in mid-migration** would shut out the released folders, as each has a hold.
 
-**Cause.** A conversion keeps only tables, and sets all views aside as one group. A migration that changes one view of a group builds all of it.
-A restart did not remember that its hold had been ready, so its checks were judged as new.
+**Tried, and undone (7068b3b4).** A converted change with a budget waited for the live views, and a restarted hold remembered that it had been ready, so that a failing row did not roll it back.
+Its simulations passed. But a conversion imports the journal at feature level 4, and that memory was marked for level 5. So the import was refused for ever, and `ConversionCrashesIT` failed.
+The half that waits for the live views needs no new field, and can be tried alone.
 
-**Fix.** A restart with a budget waits until the cluster has built the live views, as a hold does, and keeps its share of the processors. From feature level 5 a restart
-remembers that it was held. A failing row then only refuses the promotion.
-
-**Cost.** The views that such a change replaces are built once more. Its window begins anew.
-
-**Left.** The migration's own work is still done again, and P6's judge still ignores steps from before a conversion. Keeping that work needs a reader for every old layout of
-views' state, some of which holds wrong rows. Refusing to convert would refuse all released folders in our tests, which each have a hold.
-
-**Test.** `SetAsideRebuildsTest.oneWithABudgetDoesNotBuildTheViewsThatAreSetAside` and `aHoldThatBeginsAgainOutlastsAFailingRow`. `CarriedJournalTest` is still expected to fail.
+**Tests.** `CarriedJournalTest` and a case of `SetAsideRebuildsTest` are expected to fail.

@@ -302,17 +302,11 @@ public record Journal(
                 .plan()
                 .rebuild()
                 .map(_ -> new Standstill(committed, migration.startedAtMillis(), Optional.empty()));
-        Optional<Restart> restart = queue.find(migration.id()).flatMap(QueuedMigration::restart);
         var building = new RunningMigration(
-                migration,
-                false,
-                FillProgress.none(migration.id()),
-                0,
-                standstill,
-                Optional.empty(),
-                Optional.empty(),
-                restart.flatMap(Restart::wasHeldAtMillis));
-        RunningMigration started = restart.flatMap(Restart::holdLimit)
+                migration, false, FillProgress.none(migration.id()), 0, standstill, Optional.empty(), Optional.empty());
+        RunningMigration started = queue.find(migration.id())
+                .flatMap(QueuedMigration::restart)
+                .flatMap(Restart::holdLimit)
                 .flatMap(HoldLimit::freedBecause)
                 .map(building.heldAt(migration.startedAtMillis())::freed)
                 .orElse(building);
@@ -343,8 +337,7 @@ public record Journal(
                                 current.refusedSteps(),
                                 Optional.empty(),
                                 Optional.empty(),
-                                Optional.empty(),
-                                current.wasHeldAtMillis()))
+                                Optional.empty()))
                         .spending(migration.plan())
                         .numbered(
                                 migration.id(),
@@ -357,8 +350,7 @@ public record Journal(
             Step.Requeue step,
             CommitPoint committed,
             long generation,
-            Function<RunningMigration, Optional<HoldLimit>> keptLimit,
-            boolean remembersHold) {
+            Function<RunningMigration, Optional<HoldLimit>> keptLimit) {
         return running(step.migration()).filter(RunningMigration::canBeRequeued).map(current -> {
             Migration migration = current.migration();
             var restart = new Restart(
@@ -369,8 +361,7 @@ public record Journal(
                     generation,
                     migration.pacing().allowedRowsPerSecond(),
                     migration.windowEndsAtMillis(),
-                    keptLimit.apply(current),
-                    current.firstHeldAtMillis().filter(_ -> remembersHold));
+                    keptLimit.apply(current));
             return with(without(current), queue.with(QueuedMigration.restarting(migration, restart)), history)
                     .withNumbersTaken(1);
         });
@@ -386,7 +377,7 @@ public record Journal(
         var again = new Step.Requeue(step.migration(), Restart.FOR_A_PROMOTION, step.atMillis());
         return running(step.migration())
                 .filter(RunningMigration::isFreed)
-                .flatMap(_ -> requeue(again, committed, generation, _ -> Optional.empty(), true));
+                .flatMap(_ -> requeue(again, committed, generation, _ -> Optional.empty()));
     }
 
     /** Void once the migration has swapped or turned back. */

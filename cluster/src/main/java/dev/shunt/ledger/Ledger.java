@@ -643,8 +643,7 @@ public final class Ledger implements LogApplier {
                         step,
                         committed(),
                         ended.generation().number(),
-                        running -> running.holdLimit().filter(_ -> featureLevel() >= 5),
-                        featureLevel() >= 5)
+                        running -> running.holdLimit().filter(_ -> featureLevel() >= 5))
                 .map(ended::journalled);
         if (next.isPresent()) {
             RunningMigration running = journal.running(step.migration()).orElseThrow();

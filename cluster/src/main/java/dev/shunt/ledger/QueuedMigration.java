@@ -68,19 +68,6 @@ public record QueuedMigration(
         return new QueuedMigration(id, submission, request, expected, nowTables, nowClaim, restart);
     }
 
-    /**
-     * Whether it begins again only once the cluster has built the views that are set aside, as all are after a conversion. If it built those
-     * with its own, a hold would keep them from their readers, and a limit that was judged without them would be passed.
-     */
-    public boolean restartsAfterLiveViews() {
-        return restart.isPresent()
-                && (submission.hold()
-                        || request.options()
-                                .budget()
-                                .filter(budget -> !budget.isUnlimited())
-                                .isPresent());
-    }
-
     /** Whether later migrations have taken the room that it waited for. More of them could keep it waiting for ever. */
     boolean wasOvertaken() {
         return claim.crowdedBy().keySet().stream().anyMatch(other -> other > id);

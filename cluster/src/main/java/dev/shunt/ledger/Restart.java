@@ -17,7 +17,6 @@ import java.util.Optional;
  * @param allowedRowsPerSecond its share of the cluster, if it had one
  * @param windowEndsAtMillis present if it had a window
  * @param holdLimit present if it is a hold that keeps its limit on disk
- * @param wasHeldAtMillis present if it is a hold that had been ready
  */
 public record Restart(
         String reason,
@@ -27,8 +26,7 @@ public record Restart(
         long generation,
         Optional<Double> allowedRowsPerSecond,
         Optional<Long> windowEndsAtMillis,
-        @Since(5) Optional<HoldLimit> holdLimit,
-        @Since(5) Optional<Long> wasHeldAtMillis) {
+        @Since(5) Optional<HoldLimit> holdLimit) {
 
     static final String FOR_A_PROMOTION = "it is built again, to be promoted";
 

@@ -25,8 +25,7 @@ public record RunningMigration(
         int refusedSteps,
         Optional<Standstill> standstill,
         Optional<Long> heldAtMillis,
-        @Since(5) Optional<String> freedBecause,
-        @Since(5) Optional<Long> wasHeldAtMillis) {
+        @Since(5) Optional<String> freedBecause) {
     /** The plan that is being carried out: the migration's own, or the way back from it. */
     public Plan plan() {
         return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
@@ -87,21 +86,9 @@ public record RunningMigration(
         return freedBecause.isPresent();
     }
 
-    /** Present if it is a hold that has been ready, even before it began again. A failing row then only keeps it from being promoted. */
-    public Optional<Long> firstHeldAtMillis() {
-        return wasHeldAtMillis.or(() -> heldAtMillis);
-    }
-
     RunningMigration freed(String reason) {
         return new RunningMigration(
-                migration,
-                swapped,
-                progress.unfinished(),
-                refusedSteps,
-                standstill,
-                heldAtMillis,
-                Optional.of(reason),
-                wasHeldAtMillis);
+                migration, swapped, progress.unfinished(), refusedSteps, standstill, heldAtMillis, Optional.of(reason));
     }
 
     /** Present for a hold with a limit on disk. */
@@ -133,25 +120,16 @@ public record RunningMigration(
     }
 
     RunningMigration with(FillProgress later) {
-        return new RunningMigration(
-                migration, swapped, later, refusedSteps, standstill, heldAtMillis, freedBecause, wasHeldAtMillis);
+        return new RunningMigration(migration, swapped, later, refusedSteps, standstill, heldAtMillis, freedBecause);
     }
 
     RunningMigration heldAt(long atMillis) {
         return new RunningMigration(
-                migration,
-                swapped,
-                progress,
-                refusedSteps,
-                standstill,
-                Optional.of(atMillis),
-                freedBecause,
-                wasHeldAtMillis);
+                migration, swapped, progress, refusedSteps, standstill, Optional.of(atMillis), freedBecause);
     }
 
     RunningMigration swappedIn() {
-        return new RunningMigration(
-                migration, true, progress, refusedSteps, standstill, heldAtMillis, freedBecause, wasHeldAtMillis);
+        return new RunningMigration(migration, true, progress, refusedSteps, standstill, heldAtMillis, freedBecause);
     }
 
     /** For a rebuild that has not swapped. */
@@ -163,20 +141,12 @@ public record RunningMigration(
                 refusedSteps,
                 standstill.map(stopped -> stopped.undone(step)),
                 heldAtMillis,
-                freedBecause,
-                wasHeldAtMillis);
+                freedBecause);
     }
 
     RunningMigration withRefusedSteps(int more) {
         return new RunningMigration(
-                migration,
-                swapped,
-                progress,
-                refusedSteps + more,
-                standstill,
-                heldAtMillis,
-                freedBecause,
-                wasHeldAtMillis);
+                migration, swapped, progress, refusedSteps + more, standstill, heldAtMillis, freedBecause);
     }
 
     /** The views that stand still for it, if it is a rebuild. */

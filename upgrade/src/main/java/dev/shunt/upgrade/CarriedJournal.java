@@ -123,9 +123,7 @@ final class CarriedJournal {
                 0,
                 Optional.empty(),
                 Optional.empty(),
-                Optional.empty(),
-                Optional.of(migration.submission().atMillis())
-                        .filter(_ -> migration.stage() == UnfinishedMigration.Stage.HELD));
+                Optional.empty());
         return new QueuedMigration(
                 migration.id(),
                 as(Submission.class, migration.submission()),

@@ -60,11 +60,7 @@ final class Restarts {
                 || !Collections.disjoint(admitted.planned().claim().footprint().changed(), viewsCatchingUp())) {
             return admitted;
         }
-        // After a conversion its share is in its request, and so in the forecast.
-        var pacing = new Pacing(entry.restart()
-                .get()
-                .allowedRowsPerSecond()
-                .or(admitted.forecast().pacing()::allowedRowsPerSecond));
+        var pacing = new Pacing(entry.restart().get().allowedRowsPerSecond());
         return new Admission.Admitted(admitted.planned(), admitted.forecast().with(pacing));
     }
 
@@ -96,7 +92,7 @@ final class Restarts {
                 && !semantics.holdsBack(restart)
                 && restart.canBeginAt(term.ledger().frontierFor(entry.claim().footprint()))
                 && !(entry.submission().hold() && anApplyCanBuildAgain())
-                && (viewsCatchingUp().isEmpty() || !(entry.restartsAfterLiveViews() || isInTheWayOfARebuild(entry)));
+                && (viewsCatchingUp().isEmpty() || !(entry.submission().hold() || isInTheWayOfARebuild(entry)));
     }
 
     private boolean anApplyCanBuildAgain() {
