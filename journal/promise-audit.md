@@ -1162,3 +1162,5 @@ at 8c36e1e0, and `subscribers` with 477479. `self_check` blamed all 39 records r
 | 877626 | **P3, P5, P10, P25, P34, P44** | Lags of up to 10.9 s. An `apply` passed the check's 240 s, queued behind a rebuild of 228 s | That rebuild showed no kept row in seven generations, and read 1,116,590 again. P6's judge does not look at it. Whether its ranges never ended, or the pause of scans slowed it, is not known |
 
 At 58ac615a the referee with `--faults` gave 0 wrong and 0 short, once each: a longest lag of 3.8 s on `larkspur` (seed 173175), and 2.6 s on `parcels` (173177).
+
+At 4b27cf16, on six cores each and at a load of 47, `mixture` held with seeds 877626 and 407892, with lags of up to 5.1 s. That does not explain their failures above.
