@@ -25,6 +25,9 @@ class SemanticChangesTest {
             CREATE MATERIALIZED VIEW day AS SELECT DISTINCT s::date FROM t;
             CREATE MATERIALIZED VIEW lazy AS SELECT DISTINCT regexp_replace(s, '<(a|b)*?>', '') FROM t;
             CREATE MATERIALIZED VIEW plainly_lazy AS SELECT DISTINCT regexp_replace(s, '<.*?>', '') FROM t;
+            CREATE MATERIALIZED VIEW nested AS SELECT DISTINCT regexp_match(s, '((a)|b)+') FROM t;
+            CREATE MATERIALIZED VIEW padded AS SELECT count(*) FROM t WHERE s ~ 'a{01}';
+            CREATE MATERIALIZED VIEW minutes AS SELECT DISTINCT to_timestamp(s, 'HH24 TZM') FROM t;
             CREATE MATERIALIZED VIEW squared AS SELECT sum(m * m) FROM t;
             """));
 
@@ -41,7 +44,7 @@ class SemanticChangesTest {
     @Test
     void mendedCallsTouchOnlyTheirViewsAndThoseOfAnyZone() {
         assertThat(disputedWith(new Semantics(OWN.version(), Zone.hashesOfRules())))
-                .containsExactlyInAnyOrder("any_zone", "parsed", "day", "lazy");
+                .containsExactlyInAnyOrder("any_zone", "parsed", "day", "lazy", "nested", "padded", "minutes");
     }
 
     @Test

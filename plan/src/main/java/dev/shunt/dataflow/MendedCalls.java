@@ -3,6 +3,7 @@ package dev.shunt.dataflow;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.builtin.DateTemplate;
 import dev.shunt.expression.builtin.RegularExpression;
 import dev.shunt.value.Type;
 import java.util.EnumSet;
@@ -36,6 +37,9 @@ final class MendedCalls {
         if (BY_PATTERN.contains(call.function())) {
             return !(call.argument(1) instanceof Constant(String pattern, Type _))
                     || RegularExpression.wasMisread(pattern);
+        }
+        if (call.function() == Function.TO_TIMESTAMP && call.arguments().size() > 1) {
+            return !(call.argument(1) instanceof Constant(String pattern, Type _)) || DateTemplate.wasMisread(pattern);
         }
         return ZoneDifference.kindReadFromText(call).filter(MOMENTS::contains).isPresent();
     }

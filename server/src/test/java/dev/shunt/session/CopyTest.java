@@ -159,6 +159,16 @@ class CopyTest {
     }
 
     @Test
+    void theEndMarkerIsAValueIfNoLineBreakFollowsItInACsvFile() throws Exception {
+        assertThatThrownBy(() -> copies(shunt).copyIn("COPY item (id) FROM STDIN CSV", new StringReader("1\n\\.")))
+                .isInstanceOfSatisfying(
+                        SQLException.class,
+                        error -> assertThat(error.getSQLState()).isEqualTo("22P02"));
+        assertThat(copies(shunt).copyIn("COPY item (id) FROM STDIN CSV", new StringReader("1\n\\.\n2\n")))
+                .isEqualTo(1);
+    }
+
+    @Test
     void aSpreadsheetsByteOrderMarkIsNoPartOfAValue() throws Exception {
         assertThat(load(shunt, "(name, id) FROM STDIN CSV", "\uFEFFa,1\n\uFEFFb,2\n"))
                 .isEqualTo("2 rows");

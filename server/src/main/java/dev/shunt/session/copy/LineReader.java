@@ -73,7 +73,8 @@ final class LineReader {
         isFirst = false;
         end = start + length;
         next = end + breakLength;
-        if (length == 2 && buffer[start] == '\\' && buffer[start + 1] == '.') {
+        // In a CSV file, these two characters with no line break after them are a value.
+        if (length == 2 && buffer[start] == '\\' && buffer[start + 1] == '.' && (breakLength > 0 || !format.csv())) {
             input.transferTo(OutputStream.nullOutputStream());
             return false;
         }

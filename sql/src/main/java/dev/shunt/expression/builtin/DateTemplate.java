@@ -2,6 +2,7 @@ package dev.shunt.expression.builtin;
 
 import dev.shunt.value.Date;
 import dev.shunt.value.Gregorian;
+import dev.shunt.value.Mends;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -65,6 +66,12 @@ public final class DateTemplate {
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "to_date and to_timestamp do not support the pattern \"" + pattern.substring(end) + "\"");
         }
+    }
+
+    /** Whether the release before may have ignored the zone. */
+    public static boolean wasMisread(String pattern) {
+        String upper = Texts.upper(pattern);
+        return upper.contains("TZM") && !upper.contains("TZH:TZM") && !upper.contains("TZHTZM");
     }
 
     public Date date(String text) {
@@ -151,8 +158,9 @@ public final class DateTemplate {
         }
 
         Optional<Zone> zone() {
-            return fields.containsKey("sign")
-                    ? Optional.of(Zone.ofOffset(field("sign") * (field("TZH") * 60 + field("TZM")) * 60))
+            return fields.containsKey("sign") || (fields.containsKey("TZM") && Mends.areInForce())
+                    ? Optional.of(
+                            Zone.ofOffset(fields.getOrDefault("sign", 1) * (field("TZH") * 60 + field("TZM")) * 60))
                     : Optional.empty();
         }
 

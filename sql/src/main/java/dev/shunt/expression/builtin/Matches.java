@@ -10,6 +10,7 @@ import java.util.Optional;
 final class Matches {
     private final Matcher first;
     private final Optional<Pattern> withNextCharacter;
+    private final Captures captures;
     private final CharSequence subject;
     private final String text;
     private Matcher current;
@@ -20,7 +21,13 @@ final class Matches {
      * @param withNextCharacter the pattern and a group of any one character, if the shortest match is wanted and RE2's first may not be that
      * @param subject what RE2 is shown of the text, with all in its place
      */
-    Matches(Pattern pattern, Optional<Pattern> withNextCharacter, CharSequence subject, String text) {
+    Matches(
+            Pattern pattern,
+            Optional<Pattern> withNextCharacter,
+            Captures captures,
+            CharSequence subject,
+            String text) {
+        this.captures = captures;
         this.withNextCharacter = withNextCharacter;
         this.subject = subject;
         this.text = text;
@@ -65,12 +72,10 @@ final class Matches {
     }
 
     int groupCount() {
-        return first.groupCount();
+        return captures.count();
     }
 
     String group(int number) {
-        return current.start(number) < 0
-                ? null
-                : text.substring(current.start(number), number == 0 ? end : current.end(number));
+        return number == 0 ? text.substring(start(), end) : captures.taken(number, current, text);
     }
 }

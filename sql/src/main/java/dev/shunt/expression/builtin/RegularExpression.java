@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.regex.Matcher;
 import java.util.stream.IntStream;
 
 /**
@@ -26,6 +25,8 @@ public final class RegularExpression {
 
     private static final java.util.regex.Pattern ESCAPE = java.util.regex.Pattern.compile("\\\\.");
 
+    private static final java.util.regex.Pattern LEADING_ZEROS = java.util.regex.Pattern.compile("(?<=[{,])0+(?=\\d)");
+
     private static final String CONTROLS = "[:cntrl:]";
 
     private final String source;
@@ -38,7 +39,11 @@ public final class RegularExpression {
 
     /** As {@link Matches} takes them. */
     private record Programs(
-            Pattern pattern, Optional<Pattern> withNextCharacter, boolean mended, boolean knowsExtents) {}
+            Pattern pattern,
+            Optional<Pattern> withNextCharacter,
+            Captures captures,
+            boolean mended,
+            boolean knowsExtents) {}
 
     /** The flags may be {@code i} or {@code c}, to ignore case or not, and {@code g}, for every match. */
     public RegularExpression(String source, String flags) {
@@ -62,7 +67,11 @@ public final class RegularExpression {
 
     /** Whether the release before may have found other matches. */
     public static boolean wasMisread(String source) {
-        return source.contains(CONTROLS) || source.contains("}?") || Greediness.hasLazyPartAndAnother(source);
+        return source.contains(CONTROLS)
+                || source.contains("}?")
+                || Greediness.hasLazyPartAndAnother(source)
+                || LEADING_ZEROS.matcher(source).find()
+                || Captures.includeOneInARepeat(tokensInRe2(source, true));
     }
 
     void forgetPrograms() {
@@ -82,9 +91,8 @@ public final class RegularExpression {
         boolean mended = Mends.areInForce();
         List<Greediness> parts = Greediness.inOrderOfText(source);
         boolean lazy = mended ? Greediness.of(source) == Greediness.LAZY : parts.indexOf(Greediness.LAZY) == 0;
-        String spelled = Greediness.TOKEN
-                .matcher(source)
-                .replaceAll(token -> Matcher.quoteReplacement(inRe2(token.group(), mended)));
+        var captures = new Captures(tokensInRe2(source, mended), mended);
+        String spelled = captures.pattern();
         int options = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0);
         boolean longest = !lazy || (source.endsWith("$") && !source.endsWith("\\$"));
         boolean shortened = mended && !longest && Greediness.hasLazyPartAndAnother(source);
@@ -93,6 +101,7 @@ public final class RegularExpression {
             compiled = new Programs(
                     Pattern.compile(spelled, options | (longest ? Pattern.LONGEST_MATCH : 0)),
                     shortened ? Optional.of(Pattern.compile("(?:" + spelled + ")(.)", options)) : Optional.empty(),
+                    captures,
                     mended,
                     mended || longest || !parts.contains(Greediness.GREEDY));
         } catch (PatternSyntaxException invalid) {
@@ -104,10 +113,21 @@ public final class RegularExpression {
         return compiled;
     }
 
-    /** RE2's own class of spaces lacks the vertical tab, and that of controls all beyond ASCII. */
+    private static List<String> tokensInRe2(String source, boolean mended) {
+        return Greediness.TOKEN
+                .matcher(source)
+                .results()
+                .map(token -> inRe2(token.group(), mended))
+                .toList();
+    }
+
+    /** RE2's own class of spaces lacks the vertical tab, and that of controls all beyond ASCII. It takes {@code {01}} for text. */
     private static String inRe2(String token, boolean mended) {
         if (token.equals("\\y")) {
             return "\\b";
+        }
+        if (mended && token.startsWith("{")) {
+            return LEADING_ZEROS.matcher(token).replaceAll("");
         }
         String spelled = ESCAPE.matcher(token).replaceAll(escape -> switch (escape.group()) {
             case "\\s" -> "[:space:]";
@@ -248,7 +268,7 @@ public final class RegularExpression {
         if (!compiled.knowsExtents) {
             throw unsupported();
         }
-        return new Matches(compiled.pattern, compiled.withNextCharacter, subject(text), text);
+        return new Matches(compiled.pattern, compiled.withNextCharacter, compiled.captures, subject(text), text);
     }
 
     private SqlException unsupported() {

@@ -14,7 +14,7 @@ final class RegularExpressionSize {
 
     /** A count, or one item. A bracket in an escape or a class must not be taken for a group's. */
     private static final Pattern TOKEN = Pattern.compile(
-            "\\{(\\d{1,4})(?:,(\\d{0,4}))?}|\\\\.|\\[\\^?+]?+(?:\\[:\\^?[a-z]+:]|\\\\.|[^]])*+]|.", Pattern.DOTALL);
+            "\\{0*(\\d{1,4})(?:,0*(\\d{0,4}))?}|\\\\.|\\[\\^?+]?+(?:\\[:\\^?[a-z]+:]|\\\\.|[^]])*+]|.", Pattern.DOTALL);
 
     private RegularExpressionSize() {}
 
