@@ -45,6 +45,15 @@ class ConversionOfDamagedFoldersIT {
     }
 
     @Test
+    void anOperatorsFolderNamedImportIsKept() throws IOException {
+        Path imports = Files.createDirectory(old.folderOf(1).resolve("import"));
+        Path file = Files.writeString(imports.resolve("orders.csv"), "1\n");
+
+        assertRefused(new int[] {1}, imports + ". Move that elsewhere");
+        assertThat(file).hasContent("1");
+    }
+
+    @Test
     void anotherNodesFolderIsRefused() throws IOException {
         Files.move(old.folderOf(1), folder.resolve("aside"));
         Files.move(old.folderOf(2), old.folderOf(1));

@@ -34,6 +34,11 @@ public record NodeFolder(Path path) {
         return path.resolve("import");
     }
 
+    /** An {@link Importer}'s note and its copy, which outlast its {@link #staging}. Without them, a folder of that name is somebody else's. */
+    public List<Path> importNotes() {
+        return List.of(path.resolve("conversion"), path.resolve("conversion.copy"));
+    }
+
     /** Makes the folder that of a node of this release and founding. */
     public void identify(NodeSettings settings, Founding founding) throws IOException {
         new FolderIdentity(this, settings).save(founding);
@@ -186,7 +191,7 @@ public record NodeFolder(Path path) {
     }
 
     private Path data() {
-        return Files.isDirectory(staging()) ? staging() : path;
+        return Files.isDirectory(staging()) && importNotes().stream().anyMatch(Files::exists) ? staging() : path;
     }
 
     private Path shapeFile() {

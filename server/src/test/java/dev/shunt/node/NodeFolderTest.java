@@ -43,6 +43,14 @@ class NodeFolderTest {
         }
     }
 
+    @Test
+    void anOperatorsFolderNamedImportHidesNoData(@TempDir Path path) throws IOException {
+        NodeFolder folder = used(path, "abc");
+        Files.writeString(Files.createDirectory(folder.staging()).resolve("orders.csv"), "1\n");
+
+        assertThat(folder.hasLog()).isTrue();
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"identity", "founding", "founding.copy"})
     void damageToOneFileOfTheIdentityIsMended(String name, @TempDir Path path) throws IOException {

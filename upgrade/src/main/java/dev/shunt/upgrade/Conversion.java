@@ -36,6 +36,7 @@ public final class Conversion implements Importer {
                 folder.settle();
                 return Optional.empty();
             }
+            folder.requireStagingToBeOurs();
             FolderSummary summary = old.get().summary();
             Provenance provenance =
                     note.map(Note::provenance).orElseGet(() -> Provenance.of(summary.founding(), summary.graphId()));

@@ -51,9 +51,7 @@ final class ConvertingFolder {
     ConvertingFolder(NodeSettings settings) throws IOException {
         this.settings = settings;
         node = new NodeFolder(settings.folder());
-        noteFiles = List.of(
-                new CheckedFile(node.path().resolve("conversion")),
-                new CheckedFile(node.path().resolve("conversion.copy")));
+        noteFiles = node.importNotes().stream().map(CheckedFile::new).toList();
         note = readNote();
     }
 
@@ -73,6 +71,12 @@ final class ConvertingFolder {
 
     Optional<Note> note() {
         return note;
+    }
+
+    void requireStagingToBeOurs() throws Unconvertible {
+        if (note.isEmpty() && Files.exists(node.staging())) {
+            throw new Unconvertible("the conversion needs the name " + node.staging() + ". Move that elsewhere");
+        }
     }
 
     Path scratch() {
