@@ -33,7 +33,6 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 | K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
 | K12, K47's slow cores, K48 | Not reached. Each has a test that is expected to fail |
 | S3-7 | [A needless stop under Group Replication](needless-stops-of-debezium-sources.md). Thought over, with no fix written |
-| L3-1 | [A grant is late just after a link is cut](grant-is-late-after-a-cut.md). Not reached, and no test |
 | O2-8, P2-5, R3-9 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, a small node refuses some long statements that it ran before, and [crowds on long rows wait for minutes](waiting-scans-kept-long-rows.md) |
 | T3 to T7, T9, T12, and the six older probes that cannot run | Not reached. T7's original input fails today. Nor has the promise check been taught the new kinds of request |
 
@@ -64,7 +63,7 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 | Of `8c36e1e0`: histories against all promises, sources and sinks, and rights and limits, for about an hour each | 21: H3-1 to H3-3, S3-1 to S3-8, R3-1 to R3-10. All are fixed but S3-7. Their leads gave R3-11 to R3-13 |
 | Of the fixes of sources, packed values, planned stops and the planner | Three, one of them a regression. S3-5's first fix had missed its usual timing. All are fixed |
 | Of admission and holds | Five, four of them caused by the fixes. One fix was undone, one find is fixed in the simulation only, and three are open |
-| Of the lag window, relays and saved progress | L3-1, and [L3-2](first-large-transaction-had-no-allowance.md), which is fixed |
+| Of the lag window, relays and saved progress | [L3-1](grant-is-late-after-a-cut.md) and [L3-2](first-large-transaction-had-no-allowance.md), which are fixed |
 
 No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of H3-2, H3-3, R3-4 to R3-13, L3-2, K23, K32, K34, K43 to K46, N-R1, N-R2, the remainders of D1 and D3, the wiped founder, and resumed rounds.
 With the fix taken out, the tests of these bugs of sources were seen to fail: I1 to I18; K4 to K9 and K22; S2-3 to S2-8, and S2-1's table without a key. I2, I8 and I18 share one test, which fails at its first table. S2-2, S2-9 and S2-10 were not tried.
@@ -250,4 +249,5 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A query with 40,000 keys outlasted its timeout (R3-12)](many-keys-outlast-the-timeout.md)
 - [A new user inherited a grant that was held at the drop (R3-13)](held-grant-inherited-by-name.md)
 - [No budget could be used on a table with rows of a few kB (R3-7)](long-rows-gave-no-samples.md)
+- [A change of rights was late just after a link was cut (L3-1)](grant-is-late-after-a-cut.md)
 - [On an idle cluster, a large transaction had no allowance (L3-2)](first-large-transaction-had-no-allowance.md)

@@ -87,6 +87,9 @@ public sealed interface Login {
         /** How long a connection that is open can keep a role that has been taken away. */
         private static final Duration REVOCATION_DELAY = Duration.ofSeconds(1);
 
+        /** The command line waits 4 s for an answer. */
+        private static final Duration PATIENCE_BEFORE_REFUSING = Duration.ofSeconds(1);
+
         private final Users.Account proved;
         private final UserSource source;
 
@@ -122,6 +125,22 @@ public sealed interface Login {
         private Optional<Users.Account> accountIn(Users users) {
             return users.find(name())
                     .filter(account -> account.since() == proved.since() && verifiers.contains(account.verifier()));
+        }
+
+        /** It refuses by what this node remembers only if no coordinator can be asked. */
+        @Override
+        public void require(Role needed, String action) {
+            if (role().filter(held -> held.includes(needed)).isPresent()) {
+                return;
+            }
+            try {
+                source.confirm(REVOCATION_DELAY, PATIENCE_BEFORE_REFUSING);
+            } catch (SqlException failure) {
+                if (failure.state() != SqlState.CLUSTER_UNAVAILABLE) {
+                    throw failure;
+                }
+            }
+            Login.super.require(needed, action);
         }
 
         @Override

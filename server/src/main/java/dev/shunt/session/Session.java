@@ -344,19 +344,19 @@ public final class Session implements AutoCloseable {
         block.commitReported();
         block.admit(statement.command());
         access.nextRequest();
+        cancellation.restart(settings.statementTimeout());
+        boolean writes = statement.isWrite() || statement.command() instanceof Command.CopyFrom;
+        if (writes || statement.command() instanceof Command.Data || statement.command() instanceof Command.Fetch) {
+            // Rights are checked, and a transaction's snapshot and cursors are read, without asking the database again.
+            var _ = cancellation.interruptibly(access::confirmedAccount);
+        }
         // The database would refuse the commit, but the client should hear before it has sent all its rows.
-        if (statement.command() instanceof Command.Modify || statement.command() instanceof Command.CopyFrom) {
-            if (!access.mayWrite()) {
-                login().require(Role.WRITE, GuardedDatabase.WRITING);
-            }
-        } else if (statement.command() instanceof Command.Data || statement.command() instanceof Command.Fetch) {
-            // A transaction's snapshot and its cursors are read without asking the database again.
-            var _ = access.confirmedAccount();
+        if (writes && !access.mayWrite()) {
+            login().require(Role.WRITE, GuardedDatabase.WRITING);
         }
         if (statement.command() instanceof Command.CopyFrom copy && copy.restore()) {
             database.login().require(Role.ADMIN, "a restore");
         }
-        cancellation.restart(settings.statementTimeout());
     }
 
     /** A request to cancel it comes too late, and is not meant for what follows. */
@@ -397,7 +397,7 @@ public final class Session implements AutoCloseable {
                         .findFirst())
                 .orElseThrow(() -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "the request must be JSON text"));
         if (call.command().equals(FileBackup.RESTORE_RUNS.name())) {
-            database.login().require(FileBackup.RESTORE_RUNS.role(), call.command());
+            login().requireConfirmed(FileBackup.RESTORE_RUNS.role(), call.command(), Access.FAILOVER_PATIENCE);
             return Json.write(data.restore(Requests.read(request, FileBackup.Restore.class)));
         }
 

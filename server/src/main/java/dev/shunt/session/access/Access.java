@@ -213,7 +213,7 @@ public final class Access {
                 Grants known = live.known();
                 long now = System.nanoTime();
                 if (known != passed || now - passedAtNanos > WATCH_INTERVAL.toNanos()) {
-                    if (!meetsNow(login.requireAccount(), need)) {
+                    if (!meetsNow(confirmedAccount(), need)) {
                         throw refusal(need);
                     }
                     passed = known;
