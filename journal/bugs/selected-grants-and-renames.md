@@ -13,4 +13,7 @@ Found by an independent test of merging (model-run).
 Splitting statements for a selection would refuse less, but the base would hold statements that nobody wrote. We did not try it.
 
 Tests: `SelectedGrantsTest` and `ColleaguesEditTest`. The cost is more refusals; no format changes.
-M5's fix needs the cluster to remember the rename, and the grant to have moved in that same migration.
+
+M5's fix needed the cluster to remember the rename, and the grant to have moved in that same migration. `GrantMerge.underPossibleNames` now also goes by the three texts alone: if a revoked right is not live and its relation
+has changed since the base, the same right on any relation that the base lacks is refused. Taking all new relations would refuse everybody who pulls a colleague's drop while a third person adds a view, so a folder
+that has the change is asked only about its own new ones. `ColleaguesEditTest.norOneAfterARenameThatIsForgotten` shows it. It can refuse a folder that lacks only a later grant on a view that it has just pulled.

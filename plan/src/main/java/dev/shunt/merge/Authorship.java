@@ -1,6 +1,7 @@
 package dev.shunt.merge;
 
 import dev.shunt.sql.text.DefinitionEdit;
+import dev.shunt.sql.text.GraphText;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -72,12 +73,14 @@ public final class Authorship {
      * The latest migration of somebody else's that an edit of the live graph undoes, however old. Those before the author's
      * own last edit of the definition do not count, as the author has seen them.
      */
-    Optional<PastMigration> colleaguesUndoneBy(DefinitionEdit edit, String author) {
+    Optional<PastMigration> colleaguesUndoneBy(DefinitionEdit edit, String author, Optional<GraphText> folder) {
         return newestFirst.stream()
                 .filter(migration -> migration.editOf(edit.name()).isPresent())
                 .takeWhile(migration -> !migration.author().equals(author))
                 .filter(migration -> edit.after().isEmpty()
-                        || undoes(edit, migration.editOf(edit.name()).orElseThrow()))
+                        || undoes(edit, migration.editOf(edit.name()).orElseThrow())
+                        || folder.filter(own -> Namesakes.replacesOneCreatedIn(migration, edit, own))
+                                .isPresent())
                 .findFirst();
     }
 

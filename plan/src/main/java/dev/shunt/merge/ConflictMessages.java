@@ -37,7 +37,7 @@ record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship a
                 .limit(MOST_DIFFS)
                 .forEach(edit -> text.add(describe(
                         edit.name(),
-                        authorship.colleaguesUndoneBy(edit, author),
+                        authorship.colleaguesUndoneBy(edit, author, folder),
                         "live",
                         edit.sqlBefore(),
                         "yours",
@@ -72,7 +72,7 @@ record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship a
     }
 
     String ofRevokingRenamed(List<Right> rights) {
-        return "You revoke rights on what has been renamed since, so these would stay:\n  %s\n\nNothing was changed. Make the edit in a new shunt export, under the live name."
+        return "You revoke rights on what seems to have been renamed since, so these would stay:\n  %s\n\nNothing was changed. Make the edit in a new shunt export, under the live name."
                 .formatted(linesOf(rights));
     }
 

@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 public final class GrantMerge {
     private final GraphText live;
     private final GraphText folder;
+    private final List<DefinitionEdit> requested;
     private final Set<Right> liveRights;
     private final Set<Right> added;
     private final Set<Right> removed;
@@ -36,6 +37,7 @@ public final class GrantMerge {
     GrantMerge(GraphText live, GraphText folder, List<DefinitionEdit> requested) {
         this.live = live;
         this.folder = folder;
+        this.requested = requested;
         Set<String> edited = requested.stream().map(DefinitionEdit::name).collect(Collectors.toSet());
         Set<Right> unedited = Right.in(folder, name -> !edited.contains(name));
         Set<Right> before = Right.before(requested);
@@ -79,13 +81,39 @@ public final class GrantMerge {
     /** The rights that the folder revokes, and that would stay live under a later name of their relation. */
     List<Right> keptUnderAnotherName(Authorship authorship) {
         Set<Right> inFolder = Right.in(folder, _ -> true);
-        return without(removed, liveRights).stream()
+        Set<Right> gone = without(removed, liveRights);
+        Stream<Right> remembered = gone.stream()
                 .map(authorship::underLaterNames)
                 .filter(later -> Collections.disjoint(later, inFolder))
-                .flatMap(Set::stream)
-                .filter(this::holds)
+                .flatMap(Set::stream);
+        return Stream.concat(remembered, gone.stream().flatMap(this::underPossibleNames))
+                .filter(right -> holds(right) && !inFolder.contains(right))
                 .distinct()
                 .toList();
+    }
+
+    /**
+     * The same right on each live relation that its own may have become, going by the texts alone, as the history is short. Those are
+     * the ones that the base lacks, if its own has changed since. A folder that has that change has the new name too.
+     */
+    private Stream<Right> underPossibleNames(Right right) {
+        String former = right.target();
+        if (right.isOnSchema() || live.sqlOf(former).equals(sqlInBase(former))) {
+            return Stream.empty();
+        }
+        boolean hasTheChange = folder.sqlOf(former).equals(live.sqlOf(former));
+        return liveRights.stream()
+                .filter(other -> other.equals(right.on(other.target()))
+                        && sqlInBase(other.target()).isEmpty()
+                        && (!hasTheChange || folder.get(other.target()).isPresent()));
+    }
+
+    private Optional<String> sqlInBase(String name) {
+        return requested.stream()
+                .filter(edit -> edit.name().equals(name))
+                .findFirst()
+                .map(DefinitionEdit::sqlBefore)
+                .orElseGet(() -> folder.sqlOf(name));
     }
 
     /** @param edits of the live graph, a whole statement at a time */

@@ -142,8 +142,9 @@ public final class Merge {
                 ? List.of()
                 : unseen().stream()
                         .filter(edit -> !createsTable(edit))
-                        .filter(edit ->
-                                authorship.colleaguesUndoneBy(edit, author).isPresent())
+                        .filter(edit -> authorship
+                                .colleaguesUndoneBy(edit, author, folder)
+                                .isPresent())
                         .toList();
         if (!undoing.isEmpty()) {
             throw new Refusal(conflicts().ofUndoing(undoing, author));

@@ -1,16 +1,20 @@
 package dev.shunt.merge;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Edits;
 import dev.shunt.sql.text.GraphText;
+import dev.shunt.testing.BrokenPromise;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** Ann applies after a migration of Bob's, which the cluster remembers. */
+/** Ann applies after a migration of Bob's. */
 class ColleaguesEditTest {
     private static final String PAY =
             "CREATE TABLE pay (id INT PRIMARY KEY, n INT); GRANT SELECT ON pay TO staff, contractor;";
@@ -41,6 +45,66 @@ class ColleaguesEditTest {
 
         merge.requireNoneUndoneBut("ann");
         assertThat(merge.undone()).isEmpty();
+    }
+
+    @Test
+    void norOneAfterARenameThatIsForgotten() {
+        assertThatThrownBy(() -> forgotten(PAY, WAGES, WAGES.replace(", contractor", "")))
+                .hasMessageContaining("SELECT on wages to contractor")
+                .hasMessageNotContaining("staff");
+        assertThatThrownBy(() ->
+                        forgotten(PAY, WAGES + "CREATE VIEW pay AS TABLE wages;", PAY.replace(", contractor", "")))
+                .hasMessageContaining("SELECT on wages to contractor");
+        assertThat(forgotten(PAY, WAGES, WAGES).edits()).isEmpty();
+    }
+
+    @Test
+    void pullingHisDropOrRevocationIsNoRevocationOnSomebodysNewView() {
+        String carls = "CREATE VIEW other AS TABLE pay; GRANT SELECT ON other TO contractor;";
+        String base = PAY + "CREATE VIEW v AS TABLE pay; GRANT SELECT ON v TO contractor;";
+        for (String bobs : List.of(PAY, PAY + "CREATE VIEW v AS TABLE pay;", PAY + "CREATE VIEW v AS SELECT 1;")) {
+            assertThat(forgotten(base, bobs + carls, bobs).edits()).isEmpty();
+        }
+    }
+
+    @Test
+    void withoutABaseAnotherViewDoesNotTakeTheNameOfHisNewOne() {
+        String bobs = PAY + "CREATE VIEW v AS SELECT id AS person, n FROM pay WHERE n IS NOT NULL ORDER BY id";
+        String anns = PAY + "CREATE VIEW v AS SELECT count(*), sum(id), max(id), min(id), avg(id) FROM pay HAVING true";
+
+        assertThatThrownBy(() -> untracked(PAY, bobs, anns))
+                .hasMessageContaining("v was created in migration 2 by bob");
+        untracked("", bobs, anns);
+        untracked(PAY, bobs, bobs.replace("n IS NOT NULL", "n > 3"));
+        untracked(PAY, bobs, PAY + "CREATE VIEW v AS SELECT * FROM pay");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "It is the same request as an edit of his view, which a folder without a base may make",
+            withExceptions = BrokenPromise.class)
+    void norDoesOneThatIsMuchLikeIt() {
+        String bobs = PAY + "CREATE VIEW v AS SELECT sum(n) FROM pay";
+
+        Throwable refusal = catchThrowable(() -> untracked(PAY, bobs, PAY + "CREATE VIEW v AS SELECT max(n) FROM pay"));
+        promised(() -> assertThat(refusal).isNotNull());
+    }
+
+    private static void untracked(String before, String bobs, String anns) {
+        new Merge(
+                        text(bobs),
+                        Optional.of(text(anns)),
+                        Edits.untracked(text(bobs).editsTo(text(anns))),
+                        byBob(before, bobs))
+                .requireNoneUndoneBut("ann");
+    }
+
+    private static Merge forgotten(String base, String live, String anns) {
+        return new Merge(
+                text(live),
+                Optional.of(text(anns)),
+                Edits.tracked(text(base).editsTo(text(anns))),
+                new Authorship(List.of(), 0));
     }
 
     private static Merge tracked(String bobs, String anns) {
