@@ -5,13 +5,13 @@ IDs that begin with N, G or M, or look like H2-1, are of later independent tests
 
 ## Open
 ### Lost data, wrong answers and rights
-None of these has a test that is expected to fail, but for D3, K49 and a part of K11.
+None of these has a test that is expected to fail, but for D3, K49, K54 and a part of K11.
 
 | Bugs | State |
 |---|---|
 | K5 for PostgreSQL, K6, K7's unlogged writes, K8, and I4's zero dates and bounds | [Found only after the row has landed](what-no-record-tells.md) |
 | K11 | Fixed in part. A view [can still be too large to compare](large-view-went-live-uncompared.md). The planner's conditions without a witness [are only argued](../forcing-conditions.md) to be harmless |
-| M8, M5, K54 | Narrow remainders, which their files name: [a dbt source's table](whose-table-a-dbt-source-leaves.md), [a forgotten rename](selected-grants-and-renames.md), [a view that a colleague created](fresh-checkout-replaced-an-edit.md). So has [an incremental filter in a macro](incremental-branch-went-live.md) |
+| K54 | Fixed in part. A view that is much like [one that a colleague has created](fresh-checkout-replaced-an-edit.md) equals an edit of it, so we see no further fix |
 | K2 | A window of about a second stays after a client's own timeout. [No design can close it](../leases-on-requests.md) |
 | K3 | A start at which every first voter's folder is empty equals a real first start, so we see no further fix |
 | K16, K17, D3, O1 | What happened under `b213ac10`, or what no survivor knows, was never recorded. A sole node whose disk is too full for a snapshot can still need its backup |
@@ -37,6 +37,7 @@ None of these has a test that is expected to fail, but for D3, K49 and a part of
 | T3 to T7, T9, T12, and the six older probes that cannot run | Not reached. T7's original input fails today. Nor has the promise check been taught the new kinds of request |
 
 K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. Nor is M10: a broken link may have led to a folder of definitions.
+Nor is it one that a plain `revert` is refused after a migration of only sources: it would otherwise undo an earlier migration than the history's last.
 
 ### Leads
 - **A node ended twice for no known reason, and its log was not kept:** once after a pause, and once after a `cancel` while a large view was compared. Over fifty more such cancels did not repeat it.
@@ -47,7 +48,6 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 - A keyless table is compared in one transaction, of 5 s for 150,000 rows.
   A quiet MySQL source without heartbeats once said `fresh`, which is right for 10 s after a transaction. The comparison stops at a `NUMERIC` NaN in a `TEXT`, MySQL's year 0, and huge numbers in its JSON; those stops may be needless.
 - A repeated group of a pattern keeps stale captures. `a{01}` matches nothing. A sum of only `-0` is `0`. `to_timestamp` ignores `TZM` without `TZH`. A CSV's last value `\.`, with no newline, ends the data.
-- A plain `revert` is refused after a migration of only sources. `--base` may pass over an edited seed behind a link.
 - A conversion may mishandle a linked `log` or `shards`. A stray `import/` folder may hide a node's data. The scrub does not read the log. A source's lag goes by one node's clock.
 
 ## What has been checked
@@ -224,6 +224,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Under an Arabic or Persian locale, a restart lost the cluster (N-O5), and the C locale garbled names (U8)](digits-of-the-locale.md)
 - [Updates of a hot row failed each other beside a `COPY` into another table (A3)](hot-row-beside-a-load.md)
 - [Users were changed, and let in, by what a node remembered (S2, A8)](stale-users.md)
+- [`--base` passed over a seed that was edited behind a link](base-shared-a-seed.md)
 - [`ON CONFLICT` overwrote and dropped rows of a table without a key (S6)](row-ids-came-too-late.md)
 - [`apply` hung in silence when the planner threw (V4)](planner-failure-hung-apply.md)
 - [`statement_timeout` ran out while the client was idle (S7)](timeout-while-idle.md)

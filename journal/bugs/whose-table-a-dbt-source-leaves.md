@@ -11,5 +11,12 @@ and either a source defined it, or it has no schema and no reader.
 
 **Tests.** Two in `DbtProjectTest`.
 
-**Cost.** Nothing records which source named a table, so this is inference. An unrelated table can still fit, and then the new source needs a `CREATE TABLE` first.
-A table that was defined in SQL and that no model has read is not recognized if it has a schema or another team reads it.
+## A table that was defined in SQL
+That fix was inference, as nothing recorded which source had named a table. It missed one that was defined in SQL and that no model had read, if it had a schema or another team read it.
+
+**Fix.** A base now lists every table that its project's sources have named, and a `--base` project tells its own. Without a base all live tables count. In a base that has no list yet, all count
+but for one that another team reads, and that has under half of the source's columns. A mark in the table's text would not do, as a comment makes no migration.
+
+**Tests.** `DbtProjectTest.norOneThatWasDefinedInSqlUnderASchema`, and `CommandLineIT.aDbtProjectsBaseKnowsWhichTablesItsSourcesHaveNamed`.
+
+**Cost.** Without a list, a new source beside an unrelated table of its bare name needs a `CREATE TABLE` first. A source that came and moved between two uses of a folder is new to that folder.

@@ -16,6 +16,7 @@ import dev.shunt.testing.LocalCluster.Result;
 import dev.shunt.testing.Ports;
 import dev.shunt.testing.Postgres;
 import java.io.BufferedReader;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
@@ -165,6 +166,30 @@ class CommandLineIT {
         assertThat(cluster.shunt("lineage", "stg_orders").out())
                 .containsSubsequence(
                         "amount ", "from:    raw_orders.amount_cents", "used by: customers, daily_revenue");
+    }
+
+    @Test
+    void aDbtProjectsBaseKnowsWhichTablesItsSourcesHaveNamed(@TempDir Path project) throws Exception {
+        apply(
+                TABLE + "CREATE TABLE hr.pay (id INT PRIMARY KEY); CREATE TABLE raw.fees (id INT PRIMARY KEY);",
+                Optional.empty());
+
+        assertThat(applyDbt(project, "raw.fees").exit()).isZero();
+        assertThat(applyDbt(project, "landed.fees").err()).contains("raw.fees", "a new, empty table landed.fees");
+        assertThat(applyDbt(project, "crm.pay").exit())
+                .as("hr.pay is another team's")
+                .isZero();
+    }
+
+    /** A project with that one source, which its model does not read. */
+    private static Result applyDbt(Path project, String source) throws IOException {
+        Path manifest =
+                Files.writeString(project.resolve("manifest.json"), """
+                {"nodes": {"m": {"resource_type": "model", "name": "one", "compiled_code": "select 1 as n"}},
+                 "sources": {"s": {"resource_type": "source", "schema": "%s", "name": "%s", "meta": {"keep_schema": true},
+                   "columns": {"id": {"name": "id", "data_type": "int"}}}}}
+                """.formatted((Object[]) source.split("\\.", -1)));
+        return cluster.shunt("apply", manifest.toString(), "--track", "--yes", "--overwrite");
     }
 
     /** Gives the refusal, or nothing. */

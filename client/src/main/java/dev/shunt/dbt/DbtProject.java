@@ -13,8 +13,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A compiled dbt project. Models and seeds become views, and sources name base tables. */
@@ -28,7 +30,11 @@ public final class DbtProject {
 
     private final Map<String, ManifestNode> nodes = new TreeMap<>();
 
-    private DbtProject(Path folder, JsonNode manifest, boolean isDetached) {
+    private final FullRefresh fullRefresh;
+
+    private DbtProject(Path folder, Path manifestFile, boolean isDetached) throws IOException {
+        JsonNode manifest = read(manifestFile);
+        this.fullRefresh = FullRefresh.of(manifest, manifestFile);
         this.isDetached = isDetached;
         this.folder = folder;
         this.name = manifest.path("metadata").path("project_name").asText();
@@ -45,7 +51,7 @@ public final class DbtProject {
         if (!Files.exists(manifest)) {
             throw new IOException(folder + " is a dbt project without target/manifest.json. Run dbt compile first.");
         }
-        var project = new DbtProject(folder, read(manifest), false);
+        var project = new DbtProject(folder, manifest, false);
         project.requireCurrent();
         return project;
     }
@@ -56,7 +62,7 @@ public final class DbtProject {
         boolean inProject = Files.exists(above.resolve(PROJECT_FILE));
         return new DbtProject(
                 inProject ? above : beside,
-                read(manifest),
+                manifest,
                 !(inProject && manifest.toAbsolutePath().endsWith("target/manifest.json")));
     }
 
@@ -69,6 +75,11 @@ public final class DbtProject {
     @FunctionalInterface
     public interface Base {
         List<SourceFile> files() throws IOException;
+
+        /** The tables that the project's sources have named, if that is known. */
+        default Optional<Set<String>> sourceTables() throws IOException {
+            return Optional.empty();
+        }
     }
 
     /** The whole desired graph, given the live one, all of which counts as the project's. */
@@ -102,25 +113,30 @@ public final class DbtProject {
         var files = new ArrayList<>(tables.files());
         var indexes = new ModelIndexes(warnings);
         for (ManifestNode seed : ofType("seed")) {
-            SourceFile view =
-                    earlier && (isDetached || !Files.isRegularFile(rootOf(seed).resolve(seed.path())))
-                            ? Seeds.asCompiled(seed, fileOf(seed), live)
-                            : Seeds.view(
-                                    seed,
-                                    fileOf(seed)
-                                            .orElseThrow(() -> new IOException("The rows of " + seed.label()
-                                                    + " are not in the manifest, and there is no "
-                                                    + rootOf(seed).resolve(seed.path()) + ".")));
+            SourceFile view = earlier && mayHaveBeenEditedSince(seed, live)
+                    ? Seeds.asCompiled(seed, fileOf(seed), live)
+                    : Seeds.view(
+                            seed,
+                            fileOf(seed)
+                                    .orElseThrow(() -> new IOException("The rows of " + seed.label()
+                                            + " are not in the manifest, and there is no "
+                                            + rootOf(seed).resolve(seed.path()) + ".")));
             files.add(ModelGrants.addTo(view, seed, warnings));
             indexes.collect(seed, files.getLast());
         }
         var models = new Models(
-                nodes.values().stream().filter(ManifestNode::isRelation).toList());
+                nodes.values().stream().filter(ManifestNode::isRelation).toList(),
+                earlier ? fullRefresh.assumed() : fullRefresh);
         ofType("model").stream().filter(ManifestNode::isRelation).forEach(model -> {
             files.add(ModelGrants.addTo(models.view(model), model, warnings));
             indexes.collect(model, files.getLast());
         });
         return indexes.addedTo(files);
+    }
+
+    /** The tables that its sources name, once {@link #graph} has chosen their names. */
+    public Set<String> sourceTables() {
+        return ofType("source").stream().map(ManifestNode::name).collect(Collectors.toSet());
     }
 
     /** Of each table and view, by its name in Shunt. */
@@ -208,6 +224,18 @@ public final class DbtProject {
                                         .formatted(other.label(), node.label(), node.name()));
                     }
                 });
+    }
+
+    /**
+     * An earlier checkout's file is its own, unless a link leads out of the checkout, as dbt makes one for a local package. A link
+     * that leads into it shows only in that the live view has the manifest's rows.
+     */
+    private boolean mayHaveBeenEditedSince(ManifestNode seed, List<SourceFile> live) throws IOException {
+        Path file = rootOf(seed).resolve(seed.path());
+        return isDetached
+                || !Files.isRegularFile(file)
+                || !file.toRealPath().startsWith(folder.toRealPath())
+                || Seeds.isLiveAsCompiled(seed, live);
     }
 
     /** {@code root_path} is a path on the machine that compiled the project, so it comes last. */

@@ -22,8 +22,10 @@ final class Models {
     private static final Pattern CAPITALS = Pattern.compile("[A-Z]+");
 
     private final Map<String, String> shortNames = new HashMap<>();
+    private final FullRefresh fullRefresh;
 
-    Models(Collection<ManifestNode> relations) {
+    Models(Collection<ManifestNode> relations, FullRefresh fullRefresh) {
+        this.fullRefresh = fullRefresh;
         relations.forEach(node -> shortNames.put(node.qualifiedName(), node.sqlName()));
     }
 
@@ -42,16 +44,7 @@ final class Models {
                     model.label()
                             + " reads itself, as an incremental run does. Run dbt compile --full-refresh: Shunt keeps every view up to date by itself.");
         }
-        String ephemerals = model.json()
-                .path("extra_ctes")
-                .valueStream()
-                .map(cte -> cte.path("sql").asText())
-                .collect(Collectors.joining("\n"));
-        if (IncrementalBranch.isCompiledIn(model.text("raw_code") + "\n" + ephemerals, code)) {
-            throw new IllegalArgumentException(
-                    model.label()
-                            + " was compiled with its is_incremental() branch, so its view would lack the older rows. Run dbt compile --full-refresh, without full_refresh: false in the model's config.");
-        }
+        fullRefresh.requireOf(model, code);
         Set<String> words = PIECE.matcher(code)
                 .results()
                 .map(MatchResult::group)

@@ -77,7 +77,7 @@ final class RelationNames {
             for (String table : unnamed) {
                 if (!live.containsKey(source.name())
                         && withoutSchema(table).equals(withoutSchema(source.name()))
-                        && mayHaveBeenASource(table, models, new GraphText(base.files()).names())) {
+                        && mayHaveBeenASource(table, source, models, base)) {
                     throw new IllegalArgumentException(
                             ("The live table %s may hold the rows of %s, which would now be a new, empty table %s. Give the source its earlier schema"
                                             + " and keep_schema again, or first apply a CREATE TABLE %3$s: with /* renamed from %1$s */ to keep the rows,"
@@ -89,10 +89,12 @@ final class RelationNames {
     }
 
     /**
-     * Nothing records which tables were sources, and a base has all that were live, other teams' too. So a table counts if one of the
-     * project's views reads it. Otherwise it must be in the base, and either defined by a source, or unread and without a schema.
+     * A table counts if one of the project's views reads it, or if its sources are known to have named it. Where that is not known,
+     * all in the base count, but for one that another team reads, and that the source does not describe.
      */
-    private boolean mayHaveBeenASource(String table, List<ManifestNode> models, Set<String> inBase) {
+    private boolean mayHaveBeenASource(
+            String table, ManifestNode source, List<ManifestNode> models, DbtProject.Base base) throws IOException {
+        Set<String> inBase = new GraphText(base.files()).names();
         Set<String> readers = live.values().stream()
                 .filter(view ->
                         !view.isGrant() && !view.isIndex() && view.inputs().contains(table))
@@ -102,9 +104,10 @@ final class RelationNames {
                 .anyMatch(readers::contains)) {
             return true;
         }
-        return inBase.contains(table)
-                && (SourceTables.isDefinedByASource(live.get(table))
-                        || (readers.isEmpty() && table.equals(withoutSchema(table))));
+        return base.sourceTables()
+                .map(named -> named.contains(table))
+                .orElseGet(() -> inBase.contains(table)
+                        && (readers.isEmpty() || SourceTables.mayDescribe(source, live.get(table))));
     }
 
     private boolean isLiveTable(String name) {

@@ -19,7 +19,6 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** Turns a seed into a view of constants, so that its rows are planned, swapped in and reverted with the models. */
 final class Seeds {
@@ -72,7 +71,7 @@ final class Seeds {
      * edited since, they are known only if the live view was made from them.
      */
     static SourceFile asCompiled(ManifestNode seed, Optional<Path> file, List<SourceFile> live) throws IOException {
-        String checksum = seed.json().path("checksum").path("checksum").asText();
+        String checksum = compiledChecksumOf(seed);
         if (file.isPresent()) {
             String text = GraphFolder.textOf(file.get());
             // Versions of dbt differ in whether they strip it.
@@ -84,16 +83,28 @@ final class Seeds {
         Optional<String> edited = file.isPresent()
                 ? Optional.of(checksumOf(GraphFolder.textOf(file.get()).strip()))
                 : Optional.empty();
+        return liveWith(checksum, seed, live)
+                .or(() -> edited.flatMap(known -> liveWith(known, seed, live)))
+                .orElseThrow(() -> new IOException(
+                        "The earlier manifest does not hold the rows of %s, and no file has its checksum. In its place, give a compiled checkout of the earlier project."
+                                .formatted(seed.label())));
+    }
+
+    static boolean isLiveAsCompiled(ManifestNode seed, List<SourceFile> live) {
+        return liveWith(compiledChecksumOf(seed), seed, live).isPresent();
+    }
+
+    private static Optional<SourceFile> liveWith(String checksum, ManifestNode seed, List<SourceFile> live) {
         return new GraphText(live.stream()
                         .filter(each -> each.path().equals(seed.path() + ".sql"))
                         .toList())
                 .get(seed.name())
-                .filter(view -> Stream.concat(Stream.of(checksum), edited.stream())
-                        .anyMatch(known -> view.trailing().contains(CHECKSUM_COMMENT + known + "\n")))
-                .map(view -> new SourceFile(view.path(), view.sql() + ";\n"))
-                .orElseThrow(() -> new IOException(
-                        "The earlier manifest does not hold the rows of %s, and no file has its checksum. In its place, give a compiled checkout of the earlier project."
-                                .formatted(seed.label())));
+                .filter(view -> view.trailing().contains(CHECKSUM_COMMENT + checksum + "\n"))
+                .map(view -> new SourceFile(view.path(), view.sql() + ";\n"));
+    }
+
+    private static String compiledChecksumOf(ManifestNode seed) {
+        return seed.json().path("checksum").path("checksum").asText();
     }
 
     private static String checksumOf(String text) {

@@ -2,11 +2,14 @@ package dev.shunt.dbt;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.WrittenDefinition;
 import dev.shunt.sql.syntax.Definition;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -54,9 +57,17 @@ final class SourceTables {
                         && columns.valueStream().allMatch(column -> column.hasNonNull("data_type")));
     }
 
-    /** Whether the table is written as {@link #define} writes one. */
-    static boolean isDefinedByASource(WrittenDefinition table) {
-        return HEAD_OF_A_DEFINITION.matcher(table.sql()).lookingAt();
+    /** Whether the table is written as {@link #define} writes one, or has most of the source's columns. */
+    static boolean mayDescribe(ManifestNode source, WrittenDefinition table) {
+        Set<String> has = new GraphReader()
+                .read(List.of(new SourceFile(table.name(), table.sql()))).tables().getFirst().fields().stream()
+                        .map(field -> field.name().toLowerCase(Locale.ROOT))
+                        .collect(Collectors.toSet());
+        JsonNode columns = source.json().path("columns");
+        long shared = columns.valueStream()
+                .filter(column -> has.contains(column.path("name").asText().toLowerCase(Locale.ROOT)))
+                .count();
+        return HEAD_OF_A_DEFINITION.matcher(table.sql()).lookingAt() || 2 * shared >= columns.size();
     }
 
     private static String define(ManifestNode source) {

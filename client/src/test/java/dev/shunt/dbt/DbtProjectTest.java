@@ -204,6 +204,59 @@ class DbtProjectTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            # The model's end, the macro that it may call, the compiled end, and whether only the run's flag can clear it.
+            {{ m() }} | {% if is_incremental() %} where n > {{ var('a') }} {% endif %} | where n > 3 | true
+            {{ m() }} | {% if is_incremental() %} where n > {{ var('a') }} {% endif %} | order by 1 | false
+            {% if is_incremental() %} {{ m() }} {% endif %} | where n > 3 | where n > 3 | true
+            {% if is_incremental() %} {{ m() }} {% endif %} | where n > 3 | order by 1 | false
+            where n > 0 {% if is_incremental() %} and {{ m() }} {% endif %} | n > 3 | where n > 0 and n > 3 | true
+            {% set a = 3 if is_incremental() else 0 %} where n > {{ a }} | x | where n > 3 | true
+            {% if is_incremental() %}{% set a = 3 %}{% endif %} where n > {{ a }} | x | where n > 3 | true
+            where n > {{ m() }} | {% if is_incremental() %} a b {{ return(3) }} {% endif %} 0 | where n > 3 | true
+            {% set q %}{% if is_incremental() %} a b {% endif %}{% endset %} where n > {{ run(q) }} | x | where n > 3 | true
+            {{ m() }} | {% if not is_incremental() %} where n > 0 {% else %} where n > 3 {% endif %} | where n > 3 | true
+            {{ m() }} | {% if not is_incremental() %} where n > 0 {% else %} where n > 3 {% endif %} | where n > 0 | false
+            {{ m() }} | {% if is_incremental() %} {{ a }} {% else %} where n > 0 {% endif %} | where n > 0 | false
+            {% if is_incremental() %} where {{ a }} in {{ this }} {% endif %} | x | where n > 0 | false
+            {% if not should_full_refresh() %} where n > 3 {% endif %} | x | where n > 3 | true
+            """)
+    void anIncrementalModelNeedsAFullRefreshUnlessItsSqlShowsThatItHasNoFilter(
+            String template, String macro, String compiled, boolean doubted) throws IOException {
+        String query = "select n from generate_series(1, 5) n\n";
+        ObjectNode model = model("customers").put("raw_code", query + template).put("compiled_code", query + compiled);
+        Files.writeString(project.resolve("models/marts/customers.sql"), query + template);
+        model.withObject("/config").put("materialized", "incremental");
+        model.withArray("/depends_on/macros").add("macro.teashop.outer");
+        manifest.withArray("/macros/macro.teashop.outer/depends_on/macros").add("macro.teashop.m");
+        manifest.withObject("/macros/macro.teashop.m")
+                .put("name", "m")
+                .put("macro_sql", "{% macro m() %}" + macro + "{% endmacro %}");
+        manifest.withObject("/metadata").put("invocation_id", "today");
+
+        assertThat(isDoubted()).isEqualTo(doubted);
+        for (String run : List.of("today", "earlier")) {
+            Files.writeString(
+                    project.resolve("target/run_results.json"),
+                    "{\"metadata\": {\"invocation_id\": \"%s\"}, \"args\": {\"full_refresh\": true}}".formatted(run));
+            model.withObject("/config").putNull("full_refresh");
+            assertThat(isDoubted()).isEqualTo(doubted && run.equals("earlier"));
+            model.withObject("/config").put("full_refresh", false);
+            assertThat(isDoubted()).isEqualTo(doubted);
+        }
+    }
+
+    private boolean isDoubted() throws IOException {
+        try {
+            graph("");
+            return false;
+        } catch (IllegalArgumentException refusal) {
+            assertThat(refusal).hasMessageContainingAll("customers", "--full-refresh", "run_results.json");
+            return true;
+        }
+    }
+
     @Test
     void whatCannotBeAViewIsRefusedByName() {
         model("stg_orders").put("compiled_code", "select * from \"shunt\".\"analytics_staging\".\"stg_orders\"");
@@ -345,6 +398,19 @@ class DbtProjectTest {
     }
 
     @Test
+    void norOneThatWasDefinedInSqlUnderASchema() throws IOException {
+        source("orders").withObject("/config/meta").put("keep_schema", true);
+        String table = "CREATE TABLE old.raw_orders (id BIGINT PRIMARY KEY, customer_id BIGINT, status TEXT);";
+        assertThatThrownBy(() -> graph(table)).hasMessageContaining("a new, empty table raw.raw_orders");
+
+        List<SourceFile> base = List.of(new SourceFile("table.sql", table));
+        List<SourceFile> live = List.of(new SourceFile("all.sql", table + "CREATE VIEW staff AS TABLE old.raw_orders"));
+        assertThatThrownBy(() -> DbtProject.inFolder(project).graph(live, () -> base, warnings::add))
+                .as("though another team reads it")
+                .hasMessageContaining("a new, empty table raw.raw_orders");
+    }
+
+    @Test
     void aNewSourceMayShareItsBareNameWithAnotherTeamsTable() throws IOException {
         source("orders").withObject("/config/meta").put("keep_schema", true);
         Path compiled = Files.writeString(project.resolve("target/manifest.json"), manifest.toString());
@@ -419,6 +485,23 @@ class DbtProjectTest {
         var earlier =
                 DbtProject.ofManifest(Files.writeString(project.resolve("target/manifest.json"), manifest.toString()));
 
+        assertThatThrownBy(() -> earlier.earlierGraph(List.of(), warnings::add)).hasMessageContaining("checksum");
+    }
+
+    @Test
+    void norDoesOneThatSharesThemThroughALink(@TempDir Path elsewhere) throws IOException {
+        Path file = project.resolve("seeds/countries.csv");
+        Files.writeString(file, "code,country\nDE,Old");
+        manifest.withObject("/nodes/seed.teashop.countries/checksum").put("checksum", Sha256.of(file));
+        var earlier =
+                DbtProject.ofManifest(Files.writeString(project.resolve("target/manifest.json"), manifest.toString()));
+        List<SourceFile> live = earlier.earlierGraph(List.of(), warnings::add);
+
+        Files.writeString(file, "code,country\nDE,New");
+        assertThat(GraphText.editsBetween(live, earlier.earlierGraph(live, warnings::add)))
+                .as("edited through a link that leads here")
+                .isEmpty();
+        Files.createSymbolicLink(file, Files.move(file, elsewhere.resolve("countries.csv")));
         assertThatThrownBy(() -> earlier.earlierGraph(List.of(), warnings::add)).hasMessageContaining("checksum");
     }
 

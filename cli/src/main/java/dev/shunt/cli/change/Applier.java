@@ -217,6 +217,7 @@ final class Applier {
         Optional<Tracker> tracker = change.tracker().get();
         tracker.ifPresent(
                 base -> base.began(begun.id(), token, change.ownEdits().get(), change.ownDeclarations()));
+        tracker.ifPresent(base -> base.noteSourcesOf(change.input()));
         MigrationReport outcome = watching.follow(begun, client);
         tracker.ifPresent(base -> base.ended(outcome));
         if (outcome.phase() == Phase.DONE) {
@@ -229,6 +230,7 @@ final class Applier {
     private static int finishWithoutMigration(PreparedChange change, AdminClient client, ClusterOptions cluster) {
         Optional<Tracker> tracker = change.tracker().get();
         tracker.ifPresent(base -> base.foundLive(change.ownEdits().get(), change.ownDeclarations()));
+        tracker.ifPresent(base -> base.noteSourcesOf(change.input()));
         cluster.result(Map.of("tables", List.of()), () -> "No changes.");
         return Exit.DONE;
     }

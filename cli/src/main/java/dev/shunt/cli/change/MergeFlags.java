@@ -14,7 +14,9 @@ import dev.shunt.sql.text.GraphText;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import picocli.CommandLine.Option;
 
 /** The flags that say which of a folder's definitions are applied. */
@@ -67,15 +69,19 @@ final class MergeFlags {
         return GraphInput.read(graph, client::liveSources, folder -> baseOf(folder, client));
     }
 
-    private Optional<List<SourceFile>> baseOf(Path folder, AdminClient client) throws IOException {
+    private Optional<GraphInput> baseOf(Path folder, AdminClient client) throws IOException {
         if (base.isPresent()) {
-            return Optional.of(
-                    GraphInput.readEarlier(base.get(), client::liveSources).sources());
+            return Optional.of(GraphInput.readEarlier(base.get(), client::liveSources));
         }
         ShuntToml settings = ShuntToml.beside(folder);
         return Tracker.find(new GraphInput(folder, List.of()), client)
                 .flatMap(found -> settled(found, settings))
-                .map(BaseFile.Contents::files);
+                .map(kept -> new GraphInput(
+                        folder,
+                        kept.files(),
+                        Optional.empty(),
+                        Map.of(),
+                        kept.sourceTables().map(Set::copyOf)));
     }
 
     private static Optional<BaseFile.Contents> settled(Tracker tracker, ShuntToml settings) {
@@ -96,6 +102,7 @@ final class MergeFlags {
             return new Scope(since(old.sources(), input, List.of()), Optional.empty(), declarations);
         }
         Optional<Tracker> tracker = Tracker.find(input, client);
+        tracker.ifPresent(found -> found.noteSourcesOf(input));
         Optional<BaseFile.Contents> own = tracker.flatMap(found -> settled(found, settings));
         if (own.isPresent()) {
             List<Long> pending = own.get().pending().stream()

@@ -9,6 +9,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
 
@@ -17,9 +18,19 @@ import java.util.function.Supplier;
  *
  * @param singleFile its name, if the graph is one file of that folder
  * @param tags dbt's, by table or view
+ * @param sourceTables those that a dbt project's sources name. Empty for any other graph
  */
 public record GraphInput(
-        Path folder, List<SourceFile> sources, Optional<String> singleFile, Map<String, List<String>> tags) {
+        Path folder,
+        List<SourceFile> sources,
+        Optional<String> singleFile,
+        Map<String, List<String>> tags,
+        Optional<Set<String>> sourceTables) {
+    public GraphInput(
+            Path folder, List<SourceFile> sources, Optional<String> singleFile, Map<String, List<String>> tags) {
+        this(folder, sources, singleFile, tags, Optional.empty());
+    }
+
     public GraphInput(Path folder, List<SourceFile> sources) {
         this(folder, sources, Optional.empty(), Map.of());
     }
@@ -29,7 +40,7 @@ public record GraphInput(
     public interface Bases {
         Bases NONE = _ -> Optional.empty();
 
-        Optional<List<SourceFile>> of(Path folder) throws IOException;
+        Optional<GraphInput> of(Path folder) throws IOException;
     }
 
     /** {@code live} and {@code bases} are asked only for a dbt project, whose sources may name tables that it does not define. */
@@ -71,7 +82,21 @@ public record GraphInput(
         Consumer<String> warnings = warning -> System.err.println("Warning: " + warning);
         List<SourceFile> sources = earlier
                 ? project.earlierGraph(live, warnings)
-                : project.graph(live, () -> bases.of(project.folder()).orElse(live), warnings);
-        return new GraphInput(project.folder(), sources, Optional.empty(), project.tags());
+                : project.graph(live, new ProjectBase(bases, project.folder(), live), warnings);
+        return new GraphInput(
+                project.folder(), sources, Optional.empty(), project.tags(), Optional.of(project.sourceTables()));
+    }
+
+    /** Without a base, all that is live counts as the project's. */
+    private record ProjectBase(Bases bases, Path folder, List<SourceFile> live) implements DbtProject.Base {
+        @Override
+        public List<SourceFile> files() throws IOException {
+            return bases.of(folder).map(GraphInput::sources).orElse(live);
+        }
+
+        @Override
+        public Optional<Set<String>> sourceTables() throws IOException {
+            return bases.of(folder).flatMap(GraphInput::sourceTables);
+        }
     }
 }

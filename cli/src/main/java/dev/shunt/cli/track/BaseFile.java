@@ -17,6 +17,8 @@ import java.nio.file.StandardOpenOption;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.UUID;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -31,19 +33,21 @@ public record BaseFile(Path path) {
      * @param feeds in a base that {@code b213ac10} or an earlier release wrote, one fingerprint of all of shunt.toml's declarations
      * @param declarations those of shunt.toml, as far as they have been applied
      * @param feedsAreOutdated whether a saved plan may have changed declarations since {@code feeds} was written
+     * @param sourceTables of a dbt project, all that its sources have named. Empty in a base that an earlier release wrote last
      */
     public record Contents(
             List<SourceFile> files,
             List<Pending> pending,
             Optional<String> feeds,
             Optional<List<Declared>> declarations,
-            Optional<Boolean> feedsAreOutdated) {
+            Optional<Boolean> feedsAreOutdated,
+            Optional<List<String>> sourceTables) {
         public Contents(
                 List<SourceFile> files,
                 List<Pending> pending,
                 Optional<String> feeds,
                 Optional<List<Declared>> declarations) {
-            this(files, pending, feeds, declarations, Optional.empty());
+            this(files, pending, feeds, declarations, Optional.empty(), Optional.empty());
         }
 
         public static Contents of(List<SourceFile> files) {
@@ -56,11 +60,17 @@ public record BaseFile(Path path) {
         }
 
         Contents with(List<SourceFile> nowFiles, List<Pending> nowPending) {
-            return new Contents(nowFiles, nowPending, feeds, declarations, feedsAreOutdated);
+            return new Contents(nowFiles, nowPending, feeds, declarations, feedsAreOutdated, sourceTables);
         }
 
         Contents withOutdatedFeeds() {
-            return new Contents(files, pending, feeds, declarations, Optional.of(true));
+            return new Contents(files, pending, feeds, declarations, Optional.of(true), sourceTables);
+        }
+
+        Contents withSourceTables(Set<String> named) {
+            var all = new TreeSet<>(named);
+            sourceTables.ifPresent(all::addAll);
+            return new Contents(files, pending, feeds, declarations, feedsAreOutdated, Optional.of(List.copyOf(all)));
         }
 
         Contents declaring(List<Declared> edits) {
@@ -82,7 +92,13 @@ public record BaseFile(Path path) {
         }
 
         private Contents knowing(Map<String, String> fingerprints) {
-            return new Contents(files, pending, feeds, Optional.of(Declared.between(Map.of(), fingerprints)));
+            return new Contents(
+                    files,
+                    pending,
+                    feeds,
+                    Optional.of(Declared.between(Map.of(), fingerprints)),
+                    Optional.empty(),
+                    sourceTables);
         }
     }
 

@@ -46,6 +46,11 @@ public record Tracker(BaseFile file, AdminClient client) {
         });
     }
 
+    /** A dbt project's text has every live table, so it does not tell which are its sources'. */
+    public void noteSourcesOf(GraphInput input) {
+        input.sourceTables().ifPresent(named -> file.update(base -> base.withSourceTables(named)));
+    }
+
     public boolean knowsDeclarations() {
         return file.update(base -> base).knownDeclarations().isPresent();
     }
