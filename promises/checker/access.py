@@ -161,6 +161,12 @@ def strangers(stage):
         ended = subprocess.run([fleet.launcher, *arguments, "--url", fleet.url().replace("shunt@", "guest@")], capture_output=True, text=True,
                                env=dict(os.environ, PGPASSWORD=f"{SECRET}guest"), timeout=60)
         record.check(["P60"], ended.returncode == 1 and "role" in ended.stderr, f"a writer's {arguments[0]}: {ended.returncode} {ended.stderr[-200:]}")
+    def draw(boxes, long_links):
+        links = [(box, box + 1) for box in range(boxes - 1)] + [(link % 50, boxes - 1 - link // 50) for link in range(long_links)]
+        sketch = dict(widths=[50] * boxes, height=20, links=[{"from": start, "to": end} for start, end in links])
+        return outcome_of(lambda: fleet.call_console(2, "draw", sketch, 90, "guest", f"{SECRET}guest").close())
+    record.check(["P60"], (small := draw(10, 0))[0] == "allowed", f"a small sketch was not drawn: {small}")
+    record.check(["P30"], (large := draw(1500, 2500))[0] == "allowed" or "HTTP Error 400" in large[1], f"a large sketch was neither drawn nor refused: {large}")
     guesses = [outcome_of(lambda: fleet.connect(1, "guest", f"{SECRET}guess-{number}"))[1] for number in range(25)]
     judged = sum("password authentication failed" in error for error in guesses)
     record.check(["P63"], 0 < judged < 20, f"{judged} of 25 guesses in a row were judged: {guesses[-1]}")

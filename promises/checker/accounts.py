@@ -1,4 +1,5 @@
 """Judges what users were allowed and refused, against the changes that were made to them."""
+from .outcomes import superseded_at
 from .record import NEVER
 
 ROLES = ["read", "write", "migrate", "admin"]
@@ -12,8 +13,8 @@ def judge(judge):
             continue
         changes = [dict(sent=-NEVER, acked=-NEVER, role=None, password=None), *record.accounts[attempt["user"]]]
         since = max(attempt["began"] - OPEN_SECONDS, attempt["logged_in"])
-        possible = [change for change, successor in zip(changes, [*changes[1:], dict(acked=NEVER)])
-                    if change["sent"] < attempt["ended"] and successor["acked"] > since]
+        possible = [change for change in changes
+                    if change["sent"] < attempt["ended"] and superseded_at(change, changes) > since and not change.get("failed")]
         entitled = [change["role"] and change["password"] == attempt["password"] and ROLES.index(change["role"]) >= ROLES.index(attempt["needs"])
                     for change in possible]
         text = (f"node {attempt['node']}: {attempt['user']} was {attempt['outcome']} to {attempt['needs']} {attempt['through']},"

@@ -33,6 +33,10 @@ class Analysts:
     def create(self, versions):
         self.set_up(self.folder(versions))
 
+    def add_sql(self, definitions):
+        self.more_sql += definitions
+        self.create(self.live)
+
     def declare(self, settings):
         """Applies a shunt.toml."""
         folder = self.folder(self.live)
@@ -118,6 +122,7 @@ class Analysts:
         if "id" in change:
             change["expected"] += (4,)
             change["cancel"], answer, _ = self.command("cancel", str(change["id"]))
+            change["cancel_answer"] = answer
             change["cancelled"] = answer.get("phase")
             say(f"cancel {change['id']} exits with {change['cancel']}: {answer.get('phase') or words(answer)[:150]}")
 
@@ -128,7 +133,7 @@ class Analysts:
     def drop_hold(self, change):
         change["id"] = change["answer"]["id"]
         self.cancel(change)
-        change.update(ended=now(), live=False if change["cancel"] == 0 else None, code=4)
+        change.update(ended=now(), live=False if change["cancel"] == 0 else None, code=4, answer=change["cancel_answer"])
 
     def revert(self, undone, *flags, expected=(0,)):
         if not undone["live"]:

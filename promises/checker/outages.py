@@ -3,7 +3,7 @@ import signal
 from time import sleep
 
 from .analysts import rows_done
-from .cluster import now
+from .cluster import background, now
 from .fleet import Fleet
 from .operations import FAMILIES, TEAMS, must
 
@@ -12,9 +12,17 @@ STOP_SECONDS = 20
 
 def rolling(stage):
     """Each node is stopped by SIGTERM and started again, in the middle of backfills. Then the coordinator is, once more."""
-    fleet, _, analysts = stage.open(FAMILIES, a=25)
+    fleet, clients, analysts = stage.open(FAMILIES, a=25)
     record = stage.record
     analysts.keep_changing([[family] for family in FAMILIES], kinds=["green"], share="2%")
+
+    def administer(node):
+        def body(cursor):
+            for statement in ("SELECT count(*) FROM shunt.freshness", "SHOW USERS", f"CREATE ROLE team_{node}", f"DROP ROLE team_{node}"):
+                cursor.execute(statement)
+                sleep(0.1)
+        clients.sessions(node, "administrator", body, lambda: clients.writing)
+    clients.writers += [background(administer, node) for node in fleet.members]
 
     def building(status):
         return any(m["phase"] == "filling" and rows_done(m) for m in status["migrations"])

@@ -23,6 +23,9 @@ class Record:
         self.sunk_view = self.topic = None  # the view that has a sink, and for each key the values that its topic got
         self.broken_connections = []  # (time, node, who, None, message)
         self.accounts, self.attempts = {}, []  # user -> the changes made to it; and what users tried to do
+        self.registers, self.register_reads = {}, []  # key -> the writes to it, some of them given up; and flushed reads of all keys
+        self.uses, self.widenings = [], {}  # statements with parameters; and column -> when it went from a date to a timestamp
+        self.baskets = []  # the transactions that put a token into a shared row, or took the row away
         self.converted_at_millis = 0  # by the wall clock: the upgrade that converts folders starts unfinished migrations over
         self.exercised = Counter()
         self.began = self.writers_stopped = self.ended = NEVER

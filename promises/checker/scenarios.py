@@ -129,15 +129,6 @@ class Stage:
         self.record.check(["P5"], join(threads, 260), "a command or a statement did not end in 260 s")
 
 
-def calm(stage):
-    """A short run with no fault, of which the self-check makes doctored copies."""
-    _, clients, analysts = stage.open(["ranked_a", "grouped_a"], a=4)
-    analysts.apply(analysts.draft("rebuild", "ranked_a"), "--cpu-share", "3%")
-    analysts.apply(analysts.draft("green", "ranked_a", "grouped_a"))
-    Slab(clients, "a", 11).copy(0)
-    sleep(14)
-
-
 def crashes(stage):
     """Kills, in the middle of backfills of joins, rankings, windows and groups that run side by side."""
     fleet, _, analysts = stage.open()
@@ -457,13 +448,10 @@ def cuts(stage):
         stage.aim()
         roles = stage.roles()
         ends = [roles[role], roles[2]]
-        with stage.fault(name) as fault:
+        with stage.fault(name, timing=["P108"]):
             fleet.cut(ends[:1], ends[1:])
             sleep(18)
             fleet.mend()
-            # One end, whichever the cluster gave up, counts as cut off.
-            fault["excused"].add(min(ends, key=lambda node: sum(
-                read["node"] == node and read["began"] > fault["began"] for read in stage.record.reads)))
     stage.aim()
     with stage.fault("cut all from all", *everyone) as fault:
         fleet.cut(everyone, everyone)

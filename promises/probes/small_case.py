@@ -12,7 +12,7 @@ import psycopg2
 from checker.cluster import background, now, say
 from checker.harness import Harness
 
-__all__ = ["BEATS", "Harness", "Watch", "apply", "background", "copy", "costly_views", "now", "psycopg2", "say", "start_large_copy"]
+__all__ = ["BEATS", "Harness", "Rows", "Watch", "apply", "background", "copy", "costly_views", "now", "psycopg2", "say", "start_large_copy"]
 
 BEATS = """
 CREATE TABLE beats (id INT PRIMARY KEY, n INT NOT NULL);
