@@ -6,8 +6,11 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.locks.LockSupport;
 
 /** An applier that remembers the number at the start of each entry, and answers with the place that it got. */
 final class Ledger implements LogApplier {
@@ -16,6 +19,8 @@ final class Ledger implements LogApplier {
     private volatile long checkpoint;
     private final List<Long> numbers = new ArrayList<>();
     private int entriesApplied;
+    private final AtomicReference<Duration> stall = new AtomicReference<>(Duration.ZERO);
+    private volatile int numbersInLastSnapshot;
     private long misread;
     private volatile boolean leads;
     private volatile long term;
@@ -67,12 +72,23 @@ final class Ledger implements LogApplier {
 
     @Override
     public Snapshot snapshot() {
-        return new Numbers(numbers());
+        return new Numbers(numbers(), this);
     }
 
-    private record Numbers(List<Long> captured) implements Snapshot {
+    /** As on a busy machine, the next snapshot takes this long without using a processor. */
+    void stallNextSnapshot(Duration time) {
+        stall.set(time);
+    }
+
+    int numbersInLastSnapshot() {
+        return numbersInLastSnapshot;
+    }
+
+    private record Numbers(List<Long> captured, Ledger of) implements Snapshot {
         @Override
         public void writeTo(OutputStream output) throws IOException {
+            LockSupport.parkNanos(of.stall.getAndSet(Duration.ZERO).toNanos());
+            of.numbersInLastSnapshot = captured.size();
             try (var data = new DataOutputStream(output)) {
                 data.writeInt(captured.size());
                 for (long number : captured) {

@@ -9,6 +9,7 @@ import dev.shunt.topology.NodeId;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -49,6 +50,18 @@ class RatisLogTest {
             rig.start(0, 1, 2);
 
             assertThat(rig.ledger(rig.leader()).entriesApplied()).isLessThan(1_000);
+        }
+    }
+
+    @Test
+    void aSnapshotThatWasHeldUpDoesNotPutOffTheNextForMinutes() throws IOException {
+        try (var rig = new LogRig(folder, 1, 1)) {
+            Ledger ledger = rig.ledger(rig.leader());
+            ledger.stallNextSnapshot(Duration.ofSeconds(2));
+
+            rig.write(2_400, 20);
+
+            eventually(() -> assertThat(ledger.numbersInLastSnapshot()).isGreaterThan(1_400));
         }
     }
 

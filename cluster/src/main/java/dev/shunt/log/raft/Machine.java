@@ -7,6 +7,8 @@ import dev.shunt.log.disk.FlushIntent;
 import dev.shunt.log.disk.SnapshotFile;
 import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.time.Duration;
 import java.util.List;
@@ -47,8 +49,11 @@ final class Machine extends BaseStateMachine {
 
     private static final Duration REPLAY_TIME = Duration.ofMillis(500);
 
-    /** Snapshots that only shorten the replay take at most a fiftieth of one thread's time. */
-    private static final int REST_PER_WRITING_TIME = 49;
+    /** Snapshots that only shorten the replay take at most a fiftieth of one processor. */
+    private static final int REST_PER_PROCESSOR_TIME = 49;
+
+    /** And they wait for the disk at most a fifth of the time. Less would starve a busy machine of them, whose replay is slowest. */
+    private static final int REST_PER_WRITING_TIME = 4;
 
     private final Host host;
     private final LogApplier applier;
@@ -263,10 +268,15 @@ final class Machine extends BaseStateMachine {
     }
 
     private void write(LogPosition last, LogEntryProto votersThen, LogApplier.Snapshot state, LongConsumer onWritten) {
+        ThreadMXBean threads = ManagementFactory.getThreadMXBean();
         long start = System.nanoTime();
+        long usedBefore = threads.getCurrentThreadCpuTime();
         try {
             SnapshotFile written = host.disk().snapshots().write(last, votersThen, state::writeTo);
-            restedAtNanos = System.nanoTime() + REST_PER_WRITING_TIME * (System.nanoTime() - start);
+            restedAtNanos = System.nanoTime()
+                    + Math.max(
+                            REST_PER_PROCESSOR_TIME * (threads.getCurrentThreadCpuTime() - usedBefore),
+                            REST_PER_WRITING_TIME * (System.nanoTime() - start));
             snapshotBytes = Files.size(written.path());
             snapshot = Optional.of(written);
             onWritten.accept(last.index());
