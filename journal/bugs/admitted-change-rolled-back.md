@@ -20,8 +20,18 @@ Writers may add any number of rows while it is held. So it cannot be fresh, with
 
 **Cost.** It cannot be read or compared once it is freed, and its promotion takes a whole build. Two new steps at feature level 5; below that it is still rolled back.
 
-An independent test (model-run) promoted one that had come to need 4.6 GB on a disk of 600 MB, and writers were stopped for 20 s. That build is now judged against the free disk first, and the hold is rolled back if it cannot fit.
-Three more of its finds are open. A row that came during the hold and fails rolls the promotion back. An interrupted promotion leaves a hold without its limit. And, as in `b213ac10`, a `GROUP BY` at a share of 0.5% took 26 MB under a bound of 8.5 MB, probably as it saves a run each second.
+An independent test (model-run) promoted one that had come to need 4.6 GB on a disk of 600 MB, and writers were stopped for 20 s. That build is now judged against the free disk first.
+
+It also found that a promotion which did not fit, or met a failing row, rolled the hold back, and that one whose client was killed left it held with 97 MB under a limit of 2 MB. Only the client knew that the build was for a promotion.
+
+| Who remembers the promotion | Verdict |
+|---|---|
+| The coordinator, for as long as the client keeps asking | A slow client loses a whole build, and the console, which asks once, never promotes |
+| The journal | Chosen. The cluster swaps the hold in once it is ready. Whatever would have rolled that build back frees the hold again, with its limit, and `promote` exits with 3 |
+
+A hold that begins again for any reason now remembers that it had been ready, so a failing row does not end it. That takes a field and a step at level 5. Each refused promotion for a failing row costs a whole build.
+
+One more find is open. As in `b213ac10`, a `GROUP BY` at a share of 0.5% took 26 MB under a bound of 8.5 MB, probably as it saves a run each second.
 
 ## The row
 **Tried, and undone.** We lifted the limit on a row's time for changes that a person can cancel. On a real node, a view with a pattern of 30 s for one row then went live after 92 s.

@@ -70,6 +70,7 @@ public record Chronicle(Map<Long, List<Milestone>> steps) {
             case Step.Publish publish -> Optional.of(publish.atMillis());
             case Step.PublishInterim publish -> Optional.of(publish.atMillis());
             case Step.Swap swap -> Optional.of(swap.atMillis());
+            case Step.EndPromotion end -> Optional.of(end.atMillis());
             case Step.RollBack rollBack -> Optional.of(rollBack.atMillis());
             default -> Optional.empty();
         };

@@ -302,13 +302,11 @@ public record Journal(
                 .plan()
                 .rebuild()
                 .map(_ -> new Standstill(committed, migration.startedAtMillis(), Optional.empty()));
-        var building = new RunningMigration(
-                migration, false, FillProgress.none(migration.id()), 0, standstill, Optional.empty(), Optional.empty());
-        RunningMigration started = queue.find(migration.id())
-                .flatMap(QueuedMigration::restart)
-                .flatMap(Restart::holdLimit)
+        Optional<Restart> restart = queue.find(migration.id()).flatMap(QueuedMigration::restart);
+        var building = RunningMigration.starting(migration, 0, standstill, restart.flatMap(Restart::holdRebuild));
+        RunningMigration started = restart.flatMap(Restart::holdLimit)
                 .flatMap(HoldLimit::freedBecause)
-                .map(building.heldAt(migration.startedAtMillis())::freed)
+                .map(why -> building.freed(why, migration.startedAtMillis()))
                 .orElse(building);
         return Optional.of(with(
                         Stream.concat(running.stream(), Stream.of(started)).toList(),
@@ -330,14 +328,8 @@ public record Journal(
                         && without(current).stream()
                                 .allMatch(other ->
                                         migration.claim().blockedBy(other).isEmpty()))
-                .map(current -> with(new RunningMigration(
-                                migration,
-                                false,
-                                FillProgress.none(migration.id()),
-                                current.refusedSteps(),
-                                Optional.empty(),
-                                Optional.empty(),
-                                Optional.empty()))
+                .map(current -> with(RunningMigration.starting(
+                                migration, current.refusedSteps(), Optional.empty(), current.holdRebuild()))
                         .spending(migration.plan())
                         .numbered(
                                 migration.id(),
@@ -345,12 +337,12 @@ public record Journal(
                                 migration.plan().nextFreeNumber()));
     }
 
-    /** Void once the migration has swapped or turned back. A plan that was made before cannot begin afterwards. */
-    Optional<Journal> requeue(
-            Step.Requeue step,
-            CommitPoint committed,
-            long generation,
-            Function<RunningMigration, Optional<HoldLimit>> keptLimit) {
+    /**
+     * Void once the migration has swapped or turned back. A plan that was made before cannot begin afterwards.
+     *
+     * @param remembersHolds false below feature level 5
+     */
+    Optional<Journal> requeue(Step.Requeue step, CommitPoint committed, long generation, boolean remembersHolds) {
         return running(step.migration()).filter(RunningMigration::canBeRequeued).map(current -> {
             Migration migration = current.migration();
             var restart = new Restart(
@@ -361,23 +353,53 @@ public record Journal(
                     generation,
                     migration.pacing().allowedRowsPerSecond(),
                     migration.windowEndsAtMillis(),
-                    keptLimit.apply(current));
+                    current.holdLimit().filter(_ -> remembersHolds),
+                    Optional.of(current.holdRebuild().orElse(HoldRebuild.TO_BE_HELD))
+                            .filter(_ -> remembersHolds && current.hasBeenHeld()));
             return with(without(current), queue.with(QueuedMigration.restarting(migration, restart)), history)
                     .withNumbersTaken(1);
         });
     }
 
+    /** Void once it is being promoted, as the checkpoint that weighed it may be an old one. */
     Optional<Journal> freeHold(Step.FreeHold step) {
         return running(step.migration())
-                .filter(current -> current.phase() == Phase.HELD && !current.isFreed())
-                .map(current -> with(current.freed(step.reason())));
+                .filter(current -> current.phase() == Phase.HELD && !current.isFreed() && !current.isBeingPromoted())
+                .map(current ->
+                        with(current.freed(step.reason(), current.heldAtMillis().orElseThrow())));
     }
 
     Optional<Journal> refillHold(Step.RefillHold step, CommitPoint committed, long generation) {
-        var again = new Step.Requeue(step.migration(), Restart.FOR_A_PROMOTION, step.atMillis());
+        var again = new Step.Requeue(step.migration(), "it is built again, to be promoted", step.atMillis());
         return running(step.migration())
                 .filter(RunningMigration::isFreed)
-                .flatMap(_ -> requeue(again, committed, generation, _ -> Optional.empty()));
+                .flatMap(freed -> with(freed.promoted()).requeue(again, committed, generation, true));
+    }
+
+    /** Whether it is a hold that was freed, and is queued or built to be swapped in. */
+    public boolean isBeingPromoted(long migration) {
+        return beforeSwap(migration).filter(RunningMigration::isBeingPromoted).isPresent()
+                || queue.find(migration)
+                        .filter(QueuedMigration::isBeingPromoted)
+                        .isPresent();
+    }
+
+    /** The step for a build that cannot go on. If it is for the promotion of a hold, only that ends. */
+    public Step stepToGiveUp(long migration, String reason, long atMillis) {
+        return isBeingPromoted(migration)
+                ? new Step.EndPromotion(migration, reason, atMillis)
+                : new Step.RollBack(migration, reason, atMillis);
+    }
+
+    Optional<Journal> endPromotion(Step.EndPromotion step) {
+        String why = "its promotion failed: " + step.reason().strip().replaceFirst("\\.$", "")
+                + ". Its rows cannot be read. Promote it again, or drop it with shunt cancel";
+        return beforeSwap(step.migration())
+                .filter(RunningMigration::isBeingPromoted)
+                .map(current -> with(current.freed(why, step.atMillis())))
+                .or(() -> queue.find(step.migration())
+                        .filter(QueuedMigration::isBeingPromoted)
+                        .map(entry -> with(running, queue.with(entry.freed(why)), history)));
     }
 
     /** Void once the migration has swapped or turned back. */

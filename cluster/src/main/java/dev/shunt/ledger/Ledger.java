@@ -579,6 +579,7 @@ public final class Ledger implements LogApplier {
             case Step.FallBehind(long migration) ->
                 moveTo(journal.fallBehind(migration).map(state.withGenerationEnded()::journalled));
             case Step.FreeHold step -> moveTo(journal.freeHold(step).map(state::journalled));
+            case Step.EndPromotion step -> moveTo(journal.endPromotion(step).map(state::journalled));
             case Step.RefillHold step -> {
                 ClusterState ended = state.withGenerationEnded();
                 yield moveTo(
@@ -640,10 +641,7 @@ public final class Ledger implements LogApplier {
         Journal journal = state.journal();
         ClusterState ended = state.withGenerationEnded();
         Optional<ClusterState> next = journal.requeue(
-                        step,
-                        committed(),
-                        ended.generation().number(),
-                        running -> running.holdLimit().filter(_ -> featureLevel() >= 5))
+                        step, committed(), ended.generation().number(), featureLevel() >= 5)
                 .map(ended::journalled);
         if (next.isPresent()) {
             RunningMigration running = journal.running(step.migration()).orElseThrow();

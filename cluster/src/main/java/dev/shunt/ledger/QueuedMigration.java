@@ -68,6 +68,15 @@ public record QueuedMigration(
         return new QueuedMigration(id, submission, request, expected, nowTables, nowClaim, restart);
     }
 
+    boolean isBeingPromoted() {
+        return restart.filter(Restart::isForAPromotion).isPresent();
+    }
+
+    QueuedMigration freed(String reason) {
+        return new QueuedMigration(
+                id, submission, request, expected, tables, claim, restart.map(again -> again.freed(reason)));
+    }
+
     /** Whether later migrations have taken the room that it waited for. More of them could keep it waiting for ever. */
     boolean wasOvertaken() {
         return claim.crowdedBy().keySet().stream().anyMatch(other -> other > id);

@@ -17,6 +17,7 @@ import java.util.Optional;
  * @param allowedRowsPerSecond its share of the cluster, if it had one
  * @param windowEndsAtMillis present if it had a window
  * @param holdLimit present if it is a hold that keeps its limit on disk
+ * @param holdRebuild present if it is a hold that had been ready
  */
 public record Restart(
         String reason,
@@ -26,13 +27,26 @@ public record Restart(
         long generation,
         Optional<Double> allowedRowsPerSecond,
         Optional<Long> windowEndsAtMillis,
-        @Since(5) Optional<HoldLimit> holdLimit) {
-
-    static final String FOR_A_PROMOTION = "it is built again, to be promoted";
+        @Since(5) Optional<HoldLimit> holdLimit,
+        @Since(5) Optional<HoldRebuild> holdRebuild) {
 
     /** Whether it is of a hold that was freed. That has outgrown all that was judged when it was admitted. */
     public boolean isForAPromotion() {
-        return reason.equals(FOR_A_PROMOTION);
+        return holdRebuild.equals(Optional.of(HoldRebuild.TO_BE_PROMOTED));
+    }
+
+    /** The hold then begins without building anything. */
+    Restart freed(String why) {
+        return new Restart(
+                reason,
+                awaitsAgreement,
+                failedRehearsal,
+                after,
+                generation,
+                allowedRowsPerSecond,
+                windowEndsAtMillis,
+                holdLimit.map(limit -> new HoldLimit(limit.diskBytes(), Optional.of(why))),
+                Optional.of(HoldRebuild.TO_BE_HELD));
     }
 
     /** What is left of its window, if that can still be kept. Later migrations must then leave it room. */

@@ -25,7 +25,21 @@ public record RunningMigration(
         int refusedSteps,
         Optional<Standstill> standstill,
         Optional<Long> heldAtMillis,
-        @Since(5) Optional<String> freedBecause) {
+        @Since(5) Optional<String> freedBecause,
+        @Since(5) Optional<HoldRebuild> holdRebuild) {
+    static RunningMigration starting(
+            Migration migration, int refusedSteps, Optional<Standstill> standstill, Optional<HoldRebuild> holdRebuild) {
+        return new RunningMigration(
+                migration,
+                false,
+                FillProgress.none(migration.id()),
+                refusedSteps,
+                standstill,
+                Optional.empty(),
+                Optional.empty(),
+                holdRebuild);
+    }
+
     /** The plan that is being carried out: the migration's own, or the way back from it. */
     public Plan plan() {
         return isUndoing() ? migration.plan().rebuild().orElseThrow().restoration() : migration.plan();
@@ -86,9 +100,38 @@ public record RunningMigration(
         return freedBecause.isPresent();
     }
 
-    RunningMigration freed(String reason) {
+    /** Whether it is a hold that is ready, or was before it fell behind or began again. */
+    public boolean hasBeenHeld() {
+        return heldAtMillis.isPresent() || holdRebuild.isPresent();
+    }
+
+    /** Whether it is a hold that was freed, and is now built to be swapped in. */
+    public boolean isBeingPromoted() {
+        return holdRebuild.equals(Optional.of(HoldRebuild.TO_BE_PROMOTED));
+    }
+
+    RunningMigration freed(String reason, long atMillis) {
         return new RunningMigration(
-                migration, swapped, progress.unfinished(), refusedSteps, standstill, heldAtMillis, Optional.of(reason));
+                migration,
+                swapped,
+                progress.unfinished(),
+                refusedSteps,
+                standstill,
+                heldAtMillis.or(() -> Optional.of(atMillis)),
+                Optional.of(reason),
+                Optional.empty());
+    }
+
+    RunningMigration promoted() {
+        return new RunningMigration(
+                migration,
+                swapped,
+                progress,
+                refusedSteps,
+                standstill,
+                heldAtMillis,
+                Optional.empty(),
+                Optional.of(HoldRebuild.TO_BE_PROMOTED));
     }
 
     /** Present for a hold with a limit on disk. */
@@ -120,16 +163,25 @@ public record RunningMigration(
     }
 
     RunningMigration with(FillProgress later) {
-        return new RunningMigration(migration, swapped, later, refusedSteps, standstill, heldAtMillis, freedBecause);
+        return new RunningMigration(
+                migration, swapped, later, refusedSteps, standstill, heldAtMillis, freedBecause, holdRebuild);
     }
 
     RunningMigration heldAt(long atMillis) {
         return new RunningMigration(
-                migration, swapped, progress, refusedSteps, standstill, Optional.of(atMillis), freedBecause);
+                migration,
+                swapped,
+                progress,
+                refusedSteps,
+                standstill,
+                Optional.of(atMillis),
+                freedBecause,
+                holdRebuild);
     }
 
     RunningMigration swappedIn() {
-        return new RunningMigration(migration, true, progress, refusedSteps, standstill, heldAtMillis, freedBecause);
+        return new RunningMigration(
+                migration, true, progress, refusedSteps, standstill, heldAtMillis, freedBecause, holdRebuild);
     }
 
     /** For a rebuild that has not swapped. */
@@ -141,12 +193,13 @@ public record RunningMigration(
                 refusedSteps,
                 standstill.map(stopped -> stopped.undone(step)),
                 heldAtMillis,
-                freedBecause);
+                freedBecause,
+                holdRebuild);
     }
 
     RunningMigration withRefusedSteps(int more) {
         return new RunningMigration(
-                migration, swapped, progress, refusedSteps + more, standstill, heldAtMillis, freedBecause);
+                migration, swapped, progress, refusedSteps + more, standstill, heldAtMillis, freedBecause, holdRebuild);
     }
 
     /** The views that stand still for it, if it is a rebuild. */

@@ -156,9 +156,13 @@ public sealed interface Step {
     @Since(5)
     record FreeHold(long migration, String reason) implements Step {}
 
-    /** A {@link Requeue} of a hold that was freed, for its promotion. It is about to be live, so its limit on disk ends. */
+    /** A {@link Requeue} of a hold that was freed, for its promotion. Its limit on disk is not enforced meanwhile, as a live version has none. */
     @Since(5)
     record RefillHold(long migration, long atMillis) implements Step {}
+
+    /** Undoes a {@link RefillHold} that cannot lead to a swap. The hold is freed again. */
+    @Since(5)
+    record EndPromotion(long migration, String reason, long atMillis) implements Step {}
 
     /**
      * The point of no return: the new catalog and dataflow replace the old.

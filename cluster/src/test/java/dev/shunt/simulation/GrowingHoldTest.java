@@ -12,6 +12,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.SetAside;
 import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.HoldLimit;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
@@ -94,16 +95,65 @@ class GrowingHoldTest implements Observer {
         long held = holdAndWrite();
         rehearsal.enlargeSamples(_ -> true, 1e22);
 
-        MigrationReport ended = rehearsal.await(cluster.operator.promote(held));
+        var built = new ArrayList<RunningMigration>();
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void committed(Commit commit) {
+                built.addAll(commit.after().journal().filling());
+            }
+        });
 
-        assertThat(ended.phase()).isEqualTo(Phase.ROLLED_BACK);
-        assertThat(ended.detail()).contains("Free some disk");
+        assertThat(refusalToPromote(held)).contains("stays held", "Free some disk");
+
+        assertThat(built).isEmpty();
+        assertIsFreedWithItsLimit(held);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A freed hold whose promotion is interrupted stays held, with no limit on disk",
-            withExceptions = BrokenPromise.class)
+    void aRowThatCameMeanwhileAndFailsOnlyEndsItsPromotion() {
+        long held = holdAndWrite("SELECT id * 2 AS k, sum(100 / (id - 5000)) AS n FROM orders GROUP BY 1");
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 5_000, List.of(1, 5, 1), 1))));
+
+        assertThat(refusalToPromote(held)).contains("stays held", "each_order fails");
+        rehearsal.world.runFor(ofSeconds(20));
+        assertIsFreedWithItsLimit(held);
+
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 5_000, List.of(), 1))));
+        assertThat(rehearsal.await(cluster.operator.promote(held)).phase()).isEqualTo(Phase.DONE);
+    }
+
+    @Test
+    void itsPromotionOutlastsItsClientAndAFailover() {
+        long held = holdAndWrite();
+
+        rehearsal.await(cluster.operator.askToPromote(held));
+        assertThat(cluster.state().journal().isBeingPromoted(held)).isTrue();
+        cluster.crash(cluster.log.leader().orElseThrow());
+        rehearsal.world.runFor(ofSeconds(30));
+
+        assertThat(cluster.state().journal().live().catalog().relations()).containsKey("each_order");
+    }
+
+    private String refusalToPromote(long held) {
+        for (int asked = 0; asked < 100; asked++) {
+            var problem = rehearsal.await(cluster.operator.askToPromote(held)).problem();
+            if (problem.isPresent()) {
+                return problem.get().message();
+            }
+        }
+        throw new AssertionError(
+                "not refused: " + cluster.state().journal().reports(0).getLast());
+    }
+
+    private void assertIsFreedWithItsLimit(long held) {
+        Journal journal = cluster.state().journal();
+        RunningMigration hold = journal.running(held).orElseThrow();
+        assertThat(hold.phase()).isEqualTo(Phase.HELD);
+        assertThat(hold.holdLimit().map(HoldLimit::diskBytes)).contains(LIMIT_BYTES);
+        assertThat(journal.dataflow()).isEqualTo(journal.live().dataflow());
+    }
+
+    @Test
     void anInterruptedPromotionLeavesNoHoldWithoutItsLimit() {
         long held = holdAndWrite();
 
@@ -193,12 +243,16 @@ class GrowingHoldTest implements Observer {
     }
 
     private long hold() {
+        return hold(QUERY);
+    }
+
+    private long hold(String query) {
         cluster.traffic.stop();
         rehearsal.world.runFor(ofSeconds(30));
         var budget = new Budget(Optional.empty(), Optional.of(LIMIT_BYTES), Optional.empty(), Optional.empty());
         var options = new PlanOptions(false, false, false, Optional.of(budget)).holding(true);
         MigrationReport held = rehearsal.await(
-                cluster.operator.editInAView("each_order", QUERY, options).thenCompose(cluster.operator::follow));
+                cluster.operator.editInAView("each_order", query, options).thenCompose(cluster.operator::follow));
         assertThat(held.phase()).as(held.detail()).isEqualTo(Phase.HELD);
         // Or the audit would end the run at the rollback.
         cluster.audits.migrations().cancelling(held.id());
@@ -209,7 +263,11 @@ class GrowingHoldTest implements Observer {
     }
 
     private long holdAndWrite() {
-        long held = hold();
+        return holdAndWrite(QUERY);
+    }
+
+    private long holdAndWrite(String query) {
+        long held = hold(query);
         writeManyOrders();
         return held;
     }

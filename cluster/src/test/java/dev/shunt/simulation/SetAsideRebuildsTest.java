@@ -68,10 +68,6 @@ class SetAsideRebuildsTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A hold that begins again, as after a conversion, is rolled back for a row that came while it was held",
-            withExceptions = BrokenPromise.class)
     void aHoldThatBeginsAgainOutlastsAFailingRow() {
         var options = new PlanOptions(false, false, false, Optional.empty()).holding(true);
         long id = rehearsal
@@ -90,6 +86,12 @@ class SetAsideRebuildsTest {
 
         promised(() ->
                 assertThat(journal().running(id)).as(() -> ended(id).detail()).isPresent());
+        assertThat(rehearsal
+                        .await(cluster.operator.askToPromote(id))
+                        .problem()
+                        .orElseThrow()
+                        .message())
+                .contains("stays held", "odds fails");
     }
 
     @Test

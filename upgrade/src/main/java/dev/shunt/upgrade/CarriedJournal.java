@@ -123,6 +123,7 @@ final class CarriedJournal {
                 0,
                 Optional.empty(),
                 Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
         return new QueuedMigration(
                 migration.id(),

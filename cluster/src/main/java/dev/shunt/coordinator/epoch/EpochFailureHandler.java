@@ -428,7 +428,7 @@ final class EpochFailureHandler {
         long now = term.loop().wallMillis();
         return cause == SetAside.Cause.HEAVY_WRITE && current.canBeRequeued()
                 ? new Step.Requeue(id, "it begins again, because " + reason, now)
-                : new Step.RollBack(id, couldNotBuild(stores, current.plan(), reason), now);
+                : term.state().journal().stepToGiveUp(id, couldNotBuild(stores, current.plan(), reason), now);
     }
 
     /** The migrations that build or hold anything that depends on these stores. */
@@ -446,10 +446,12 @@ final class EpochFailureHandler {
 
     private CompletableFuture<?> rollBack(List<RunningMigration> migrations, Function<Plan, String> reason) {
         return Futures.all(migrations.stream()
-                .map(current -> term.append(new Step.RollBack(
-                        current.migration().id(),
-                        reason.apply(current.plan()),
-                        term.loop().wallMillis())))
+                .map(current -> term.append(term.state()
+                        .journal()
+                        .stepToGiveUp(
+                                current.migration().id(),
+                                reason.apply(current.plan()),
+                                term.loop().wallMillis())))
                 .toList());
     }
 

@@ -121,12 +121,18 @@ final class FullDisks {
     private void rollBack(RunningMigration current, NodeId node) {
         long id = current.migration().id();
         String tooFull = "the disk of %s is too full for it".formatted(node);
-        String reason = tooFull + ", though it was expected to fit. Free some disk, and apply it again";
-        LOG.warn("migration {} is rolled back, because {}", id, reason);
+        String reason = tooFull + ", though it was expected to fit. Free some disk"
+                + (current.isBeingPromoted() ? "" : ", and apply it again");
+        LOG.warn(
+                "{} is rolled back, because {}",
+                (current.isBeingPromoted() ? "the promotion of migration " : "migration ") + id,
+                reason);
         rollingBack = true;
         List<StoreId> setAside = catchingUpBy(current);
         term.afterwards(
-                term.append(new Step.RollBack(id, reason, term.loop().wallMillis()))
+                term.append(term.state()
+                                .journal()
+                                .stepToGiveUp(id, reason, term.loop().wallMillis()))
                         .thenComposeAsync(
                                 verdict -> !verdict.applied() || setAside.isEmpty()
                                         ? CompletableFuture.completedFuture(verdict)

@@ -41,8 +41,10 @@ final class HoldLimits {
                     most(saved.keptBytesByNode(id)));
             running.holdLimit()
                     .map(HoldLimit::diskBytes)
-                    .filter(limit ->
-                            running.phase() == Phase.HELD && !running.isFreed() && bytes > MOST_OF_THE_LIMIT * limit)
+                    .filter(limit -> running.phase() == Phase.HELD
+                            && !running.isFreed()
+                            && !running.isBeingPromoted()
+                            && bytes > MOST_OF_THE_LIMIT * limit)
                     .map(limit -> running.isHeldButBehind() || catchUps.hasFallenBehind(running)
                             ? new Step.Requeue(id, AFTER_A_CATCH_UP, term.loop().wallMillis())
                             : outgrown(term, id, bytes, limit))

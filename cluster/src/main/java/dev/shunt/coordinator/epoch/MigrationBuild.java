@@ -185,8 +185,8 @@ final class MigrationBuild {
         filled |= justFilled;
         filledAt = justFilled ? wholePoint : filledAt;
         atWholePoint = wholePoint.isPresent();
-        // What was judged once is not judged again after a failover or a catch-up, or that alone could end a hold.
-        Optional<String> obstacle = justFilled && !atStart.progress().finished() && !atStart.isHeldButBehind()
+        // What was judged once is not judged again after a failover, a catch-up or a restart, or that could end a hold.
+        Optional<String> obstacle = justFilled && !atStart.progress().finished() && !atStart.hasBeenHeld()
                 ? atStart.migration().obstacle(live, failures)
                 : Optional.empty();
         obstacle.ifPresent(rollBack);

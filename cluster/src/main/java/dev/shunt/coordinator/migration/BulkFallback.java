@@ -49,10 +49,12 @@ public final class BulkFallback {
                         .thenComposeAsync(
                                 replanned -> replanned
                                         ? CompletableFuture.completedFuture(null)
-                                        : term.append(new Step.RollBack(
-                                                migration,
-                                                reason + "; --full-refresh may build it",
-                                                term.loop().wallMillis())),
+                                        : term.append(term.state()
+                                                .journal()
+                                                .stepToGiveUp(
+                                                        migration,
+                                                        reason + "; --full-refresh may build it",
+                                                        term.loop().wallMillis())),
                                 term.loop()),
                 () -> {
                     busy = false;

@@ -48,6 +48,7 @@ public final class Migrations {
     private final SpotChecks spotChecks;
     private final SourceFills fills;
     private final RequestFence fence;
+    private final FreedHolds freedHolds;
     private final List<Watcher> watchers = new ArrayList<>();
     private final List<Promotion> promotions = new ArrayList<>();
     private final MigrationLog log;
@@ -62,6 +63,7 @@ public final class Migrations {
         this.term = term;
         fills = new SourceFills(term);
         fence = new RequestFence(term);
+        freedHolds = new FreedHolds(term, fence, this::watch);
 
         log = new MigrationLog(term.state().journal());
     }
@@ -92,12 +94,9 @@ public final class Migrations {
     /** The step is the same swap as any other, so it is void if the migration was cancelled or promoted meanwhile. */
     public CompletableFuture<ApplyReply> promote(MigrationApi.Promote request) {
         long migration = request.migration();
-        if (term.state()
-                .journal()
-                .running(migration)
-                .filter(RunningMigration::isFreed)
-                .isPresent()) {
-            return refill(request);
+        Optional<CompletableFuture<ApplyReply>> ifFreed = freedHolds.promote(request);
+        if (ifFreed.isPresent()) {
+            return ifFreed.get();
         }
         Optional<Migration> held = term.state()
                 .journal()
@@ -140,15 +139,7 @@ public final class Migrations {
             return CompletableFuture.completedFuture(fence.askAgain());
         }
         fence.voidAllSent();
-        // During a large load the frontier stands still, and only twins show what has been written since.
-        List<RowFailure> failures = term.ledger()
-                .interim()
-                .map(Interim::publication)
-                .orElseGet(() -> term.state().published())
-                .failures();
-        return held.obstacle(term.state().journal().live(), failures)
-                .or(() ->
-                        held.obstacle(held.retakenChecks(term.state().journal().live()), failures))
+        return obstacleToPromoting(held)
                 .map(obstacle -> CompletableFuture.completedFuture(refusal(
                         "Migration %d stays held, as %s. Mend that row and promote it again, or drop it with shunt cancel.",
                         migration, obstacle)))
@@ -157,14 +148,28 @@ public final class Migrations {
                         .thenApply(ApplyReply::of));
     }
 
-    /** The client asks until the migration has ended, and so promotes it once it is held again. */
-    private CompletableFuture<ApplyReply> refill(MigrationApi.Promote request) {
-        if (!request.after().map(fence::admits).orElse(true)) {
-            return CompletableFuture.completedFuture(fence.askAgain());
-        }
-        return term.append(new Step.RefillHold(request.migration(), term.loop().wallMillis()))
-                .thenComposeAsync(_ -> watch(request.migration()), term.loop())
-                .thenApply(ApplyReply::of);
+    private Optional<String> obstacleToPromoting(Migration held) {
+        // During a large load the frontier stands still, and only twins show what has been written since.
+        List<RowFailure> failures = term.ledger()
+                .interim()
+                .map(Interim::publication)
+                .orElseGet(() -> term.state().published())
+                .failures();
+        return held.obstacle(term.state().journal().live(), failures)
+                .or(() ->
+                        held.obstacle(held.retakenChecks(term.state().journal().live()), failures));
+    }
+
+    /** For a hold that was freed, and has been built again to be promoted. Empty until its merge has been checked. */
+    private Optional<Step> conclusionOfPromotion(RunningMigration ready, Journal journal) {
+        long id = ready.migration().id();
+        long now = term.loop().wallMillis();
+        return obstacleToPromoting(ready.migration())
+                .<Step>map(why -> new Step.EndPromotion(id, why, now))
+                .or(() -> swaps.check(ready, journal).map(finding -> switch (finding) {
+                    case Swaps.Finding.Invalid(String why) -> new Step.EndPromotion(id, why, now);
+                    case Swaps.Finding.Valid valid -> swap(id, valid);
+                }));
     }
 
     private CompletableFuture<ApplyReply> promoteOnceCaughtUp(MigrationApi.Promote request) {
@@ -180,6 +185,9 @@ public final class Migrations {
 
     /** The swap must be in the log before the next heavy write has failed its epoch, so this cannot wait for a timer. */
     private void reviewPromotions(Journal journal) {
+        journal.running().stream()
+                .filter(running -> running.isBeingPromoted() && running.isHeldButBehind())
+                .forEach(generations.catchUps()::hurry);
         for (Promotion waiting : List.copyOf(promotions)) {
             Optional<RunningMigration> behind =
                     journal.running(waiting.migration).filter(RunningMigration::isHeldButBehind);
@@ -202,12 +210,14 @@ public final class Migrations {
         if (!swaps.isBusy() && journal.swapping().isEmpty()) {
             journal.running().stream()
                     .filter(running ->
-                            running.readyToSwap() && !running.migration().hold())
+                            running.readyToSwap() && (!running.migration().hold() || running.isBeingPromoted()))
                     .filter(running -> !(running.migration().needsFilling()
                             && term.ledger().lacksTwins(running.migration())))
                     .filter(spotChecks::lets)
                     .filter(fills::lets)
-                    .map(running -> conclusion(running, journal))
+                    .map(running -> running.isBeingPromoted()
+                            ? conclusionOfPromotion(running, journal)
+                            : conclusion(running, journal))
                     .flatMap(Optional::stream)
                     .findFirst()
                     .or(() -> fills.rollBack(journal))

@@ -119,6 +119,9 @@ public final class QueueRunner {
     }
 
     private Step refusal(long id, String why) {
+        if (term.state().journal().isBeingPromoted(id)) {
+            return new Step.EndPromotion(id, why, term.loop().wallMillis());
+        }
         boolean hadBegun = term.state()
                 .journal()
                 .queue()

@@ -60,7 +60,14 @@ class CrowdingTest {
                 0,
                 new PlanOptions(false, false, false, Optional.empty()));
         var running = new RunningMigration(
-                other, false, FillProgress.none(1), 0, Optional.empty(), Optional.empty(), Optional.empty());
+                other,
+                false,
+                FillProgress.none(1),
+                0,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
         var budget = new Budget(ownWindow, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
         return new Crowding(List.of(running), own, budget, 15 * GB, 0)
                 .migrationsInTheWay()
