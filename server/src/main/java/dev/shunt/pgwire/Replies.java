@@ -115,9 +115,11 @@ final class Replies {
         while (count < limit && !(count > 0 && limit < Long.MAX_VALUE && StreamedRows.isPaused(rows))) {
             Optional<SharedRows> shared = StreamedRows.nextShared(rows, limit - count);
             if (shared.isPresent()) {
-                backend.send(shared.get()
-                        .encodedAs(form, all -> Backend.encode(to -> all.forEach(row -> writer.accept(row, to)))));
-                count += shared.get().rows().size();
+                try (SharedRows page = shared.get()) {
+                    backend.send(page.encodedAs(
+                            form, all -> Backend.encode(to -> all.forEach(row -> writer.accept(row, to)))));
+                    count += page.rows().size();
+                }
                 continue;
             }
             Object[] row = rows.next();

@@ -59,7 +59,12 @@ public final class StreamedRows implements RowCursor {
         }
         awaitNews();
         Optional<SharedRows> page = subscription.nextShared(Math.min(most, left));
-        page.ifPresent(rows -> gave(rows.rows().size()));
+        try {
+            page.ifPresent(rows -> gave(rows.rows().size()));
+        } catch (RuntimeException refused) {
+            page.ifPresent(SharedRows::close);
+            throw refused;
+        }
         return page;
     }
 

@@ -36,6 +36,8 @@ final class Feed implements Runnable {
     /** What the changelog was last seen to be. */
     record News(List<Field> fields, Bookmark newest) {}
 
+    private record Page(List<Object[]> rows, long bytes) {}
+
     private record Kept(SharedRows rows, long bytes, long sinceNanos) {}
 
     private final Database database;
@@ -131,7 +133,7 @@ final class Feed implements Runnable {
 
     /** Keeps nothing if there is too much. */
     private void keep(Changelog log, Bookmark last) {
-        var pages = new ArrayList<Kept>();
+        var pages = new ArrayList<Page>();
         var page = new ArrayList<Object[]>();
         long total = 0;
         long bytes = 0;
@@ -143,7 +145,7 @@ final class Feed implements Runnable {
                     return;
                 }
                 if (bytes >= PAGE_BYTES || Subscription.isMark(row)) {
-                    pages.add(new Kept(new SharedRows(log.fields(), List.copyOf(page)), bytes, System.nanoTime()));
+                    pages.add(new Page(List.copyOf(page), bytes));
                     page.clear();
                     total += bytes;
                     bytes = 0;
@@ -152,24 +154,24 @@ final class Feed implements Runnable {
         }
         long room = MOST_BYTES - total;
         forgetWhile(_ -> keptBytes > room);
-        if (MEMORY.usedBytes() + total > MEMORY.limitBytes() / 2) {
+        if (MEMORY.usedBytes() + SharedRows.roomFor(total) > MEMORY.limitBytes() / 2) {
             return;
         }
-        MEMORY.take(total, "the changes that subscribers share");
-        keptBytes += total;
         String bookmark = last.toString();
-        for (Kept each : pages) {
-            kept.put(bookmark, each);
+        for (Page each : pages) {
+            var rows = new SharedRows(log.fields(), each.rows, each.bytes);
+            kept.put(bookmark, new Kept(rows, each.bytes, System.nanoTime()));
             keptInOrder.add(bookmark);
-            bookmark = each.rows.end();
+            keptBytes += each.bytes;
+            bookmark = rows.end();
         }
     }
 
     private void forgetWhile(Predicate<Kept> isDue) {
         while (!keptInOrder.isEmpty() && isDue.test(kept.get(keptInOrder.getFirst()))) {
-            long bytes = kept.remove(keptInOrder.remove()).bytes;
-            keptBytes -= bytes;
-            MEMORY.giveBack(bytes);
+            Kept oldest = kept.remove(keptInOrder.remove());
+            keptBytes -= oldest.bytes;
+            oldest.rows.close();
         }
     }
 

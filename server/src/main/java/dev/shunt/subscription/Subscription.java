@@ -58,6 +58,9 @@ public final class Subscription implements AutoCloseable {
 
     private Iterator<Object[]> shared = Collections.emptyIterator();
 
+    /** What {@link #shared} goes through. */
+    private Optional<SharedRows> heldPage = Optional.empty();
+
     /** Its own read of the changelog, or null. */
     private volatile ChangeRows own;
 
@@ -153,12 +156,12 @@ public final class Subscription implements AutoCloseable {
         }
     }
 
-    /** The next rows all at once, if others get the same and there are at most so many. Only the last can be a mark. */
+    /** The next rows all at once, if others get the same and there are at most so many. Only the last can be a mark. The caller closes them. */
     public Optional<SharedRows> nextShared(long most) {
         if (own != null || shared.hasNext()) {
             return Optional.empty();
         }
-        Optional<SharedRows> page = sharedPage().filter(rows -> rows.rows().size() <= most);
+        Optional<SharedRows> page = sharedPage().filter(rows -> rows.rows().size() <= most && rows.hold());
         page.ifPresent(rows -> passed(rows.rows().getLast()));
         return page;
     }
@@ -206,10 +209,15 @@ public final class Subscription implements AutoCloseable {
             if (isCaughtUp()) {
                 return ChangeRows.mark(Bookmark.parse(bookmark), fields.size());
             }
-            sharedPage().ifPresentOrElse(page -> shared = page.rows().iterator(), this::beginOwnRead);
+            heldPage = sharedPage().filter(SharedRows::hold);
+            heldPage.ifPresentOrElse(page -> shared = page.rows().iterator(), this::beginOwnRead);
         }
         if (own == null) {
-            return shared.hasNext() ? shared.next() : null;
+            Object[] row = shared.hasNext() ? shared.next() : null;
+            if (!shared.hasNext()) {
+                closePage();
+            }
+            return row;
         }
         Object[] row = own.next();
         if (turnEndsAtNanos.isEmpty()) {
@@ -221,6 +229,12 @@ public final class Subscription implements AutoCloseable {
             endOwnRead();
         }
         return row;
+    }
+
+    private void closePage() {
+        heldPage.ifPresent(SharedRows::close);
+        heldPage = Optional.empty();
+        shared = Collections.emptyIterator();
     }
 
     private Optional<SharedRows> sharedPage() {
@@ -372,6 +386,7 @@ public final class Subscription implements AutoCloseable {
         feeds.leave(view, this);
         lock.lock();
         try {
+            closePage();
             endOwnRead();
         } finally {
             lock.unlock();

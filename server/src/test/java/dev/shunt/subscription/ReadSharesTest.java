@@ -1,5 +1,6 @@
 package dev.shunt.subscription;
 
+import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.Field;
@@ -79,6 +80,30 @@ class ReadSharesTest {
 
             assertThat(feed.after(new Bookmark(1, OLDEST, 0).toString())).isEmpty();
         }
+    }
+
+    @Test
+    void sharedRowsCountAsMemoryWhileASlowSubscriberHoldsThem() {
+        var feed = new Feed(database, "v");
+        bounds = new Changelog.Bounds(1, OLDEST, OLDEST);
+        try (var one = changes();
+                var other = changes()) {
+            List.of(one, other).forEach(feed::add);
+            feed.follow();
+            bounds = new Changelog.Bounds(1, OLDEST, NEWEST);
+            feed.follow();
+            List.of(one, other).forEach(feed::remove);
+        }
+        SharedRows page = feed.after(new Bookmark(1, OLDEST, 0).toString()).orElseThrow();
+        assertThat(page.hold()).isTrue();
+
+        feed.run();
+        long whileHeld = MemoryAllowance.OF_PROCESS.usedBytes();
+        page.close();
+
+        long ofRows = page.rows().stream().mapToLong(MemoryAllowance::sizeOf).sum();
+        eventually(() -> assertThat(MemoryAllowance.OF_PROCESS.usedBytes()).isLessThanOrEqualTo(whileHeld - ofRows));
+        assertThat(page.hold()).isFalse();
     }
 
     private Subscription snapshot() {
