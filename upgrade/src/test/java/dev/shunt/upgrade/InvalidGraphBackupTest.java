@@ -30,4 +30,18 @@ class InvalidGraphBackupTest {
         assertThat(said.getFirst()).contains("names is left out", "\"shops\" does not exist");
         assertThat(said.getLast()).contains("below is left out");
     }
+
+    @Test
+    void aDateWithAZoneAfterAHyphenKeepsItsMeaning() {
+        String sql = """
+            CREATE TABLE t (id INT PRIMARY KEY, since TIMESTAMPTZ DEFAULT '2024-03-05%1$s', till DATE DEFAULT DATE '2024-03-06%1$s');
+            CREATE VIEW v AS SELECT count(*) FROM t WHERE since < '2024-03-07%1$s' AND id::text <> '1-05';
+            """;
+        var graph = List.of(new SourceFile("graph.sql", sql.formatted("-05:00")));
+
+        Backup.Contents restored = ReleasedBackup.restate(
+                new Backup.Contents(1, 1, graph, Map.of(), false, Map.of(), List.of()), 4, _ -> {});
+
+        assertThat(restored.graph()).containsExactly(new SourceFile("graph.sql", sql.formatted(" -05:00")));
+    }
 }
