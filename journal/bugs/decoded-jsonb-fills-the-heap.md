@@ -12,3 +12,9 @@ A function that needs the parts makes them, and they are kept only until the nex
 **Cost.** A document may be decoded more than once. The tree of the one value that a thread works on is still not counted.
 
 **Test.** `PackedTest.decodedRowsTakeAboutAsMuchAsTheirBytes`: 295 MB for 13 MB of rows without the fix. The tester's four scripts pass.
+
+## Queries that wait with a tree (C4-3)
+Another independent test of clients (model-run) ended a node of 1 GB with 150 clients that each ran `@>` once on a document of 0.9 MB. That function lets other queries run, so all held a tree at once.
+
+A query now counts what its row has unpacked for as long as it waits. If that would pass half the memory for queries, it ends its row first, and gets `53200` only if that takes seconds and there is no room.
+Counting at every unpacking would have refused sorts and wide projections that succeed. **Test:** `QuerySupervisorTest`.

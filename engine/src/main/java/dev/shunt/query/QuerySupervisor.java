@@ -12,12 +12,21 @@ public final class QuerySupervisor implements Supervision.Supervisor {
     /** A millisecond or two. */
     private static final int CHECKS_BETWEEN_YIELDS = 1 << 14;
 
+    /** A second or two. */
+    private static final int MOST_YIELDS_LEFT_OUT = 1 << 10;
+
     private final MemoryAllowance memory;
     private final Runnable letOthersRun;
     private final LongConsumer beforeLongRead;
     private volatile String cancelledBy;
     private long reservedBytes;
     private int checks;
+
+    /** Of the last two values that this row has unpacked, as few functions work on more. */
+    private long lastUnpackedBytes;
+
+    private long earlierUnpackedBytes;
+    private int yieldsLeftOut;
 
     /** Now and then a long query calls {@code letOthersRun}, which may block. */
     public QuerySupervisor(MemoryAllowance memory, Runnable letOthersRun) {
@@ -48,7 +57,7 @@ public final class QuerySupervisor implements Supervision.Supervisor {
     @Override
     public void check() {
         if (++checks % CHECKS_BETWEEN_YIELDS == 0) {
-            letOthersRun.run();
+            giveWay();
         }
         if (cancelledBy != null) {
             cancellation().ifPresent(error -> {
@@ -60,14 +69,43 @@ public final class QuerySupervisor implements Supervision.Supervisor {
     @Override
     public void reserve(long bytes) {
         if (reservedBytes == 0) {
-            letOthersRun.run();
+            giveWay();
         }
+        take(bytes);
+        reservedBytes += bytes;
+    }
+
+    /**
+     * Few queries run at once, but any number may wait. So unpacked values count while their query waits. If memory is short, it
+     * rather goes on to the end of its row, unless that takes long.
+     */
+    private void giveWay() {
+        long bytes = lastUnpackedBytes + earlierUnpackedBytes;
+        if (bytes == 0) {
+            letOthersRun.run();
+        } else if (memory.usedBytes() + bytes <= memory.attainableBytes() / 2
+                || ++yieldsLeftOut > MOST_YIELDS_LEFT_OUT) {
+            take(bytes);
+            try {
+                letOthersRun.run();
+            } finally {
+                memory.giveBack(bytes);
+            }
+        }
+    }
+
+    private void take(long bytes) {
         try {
             memory.take(bytes, "large values");
         } catch (SqlException refusal) {
             throw new Supervision.Abort(refusal);
         }
-        reservedBytes += bytes;
+    }
+
+    @Override
+    public void unpacked(long bytes) {
+        earlierUnpackedBytes = lastUnpackedBytes;
+        lastUnpackedBytes = bytes;
     }
 
     @Override
@@ -77,6 +115,9 @@ public final class QuerySupervisor implements Supervision.Supervisor {
 
     @Override
     public void release() {
+        lastUnpackedBytes = 0;
+        earlierUnpackedBytes = 0;
+        yieldsLeftOut = 0;
         if (reservedBytes > 0) {
             memory.giveBack(reservedBytes);
             reservedBytes = 0;

@@ -8,6 +8,8 @@ import java.util.function.Function;
  * their bytes. So the parts are made when they are needed, and the collector may take them back.
  */
 final class Packed<T> {
+    private static final long MOST_GROWTH = 20;
+
     private final byte[] bytes;
     private final Function<ByteReader, T> decoder;
     private volatile WeakReference<T> parts = new WeakReference<>(null);
@@ -31,6 +33,9 @@ final class Packed<T> {
         if (known == null) {
             known = decoder.apply(new ByteReader(bytes));
             parts = new WeakReference<>(known);
+            if (bytes.length >= Supervision.LARGE_CHARACTERS) {
+                Supervision.unpacked(MOST_GROWTH * bytes.length);
+            }
         }
         return known;
     }

@@ -43,6 +43,9 @@ public final class Supervision {
 
         /** May block until it is this work's turn. */
         default void beforeLongRead(long bytes) {}
+
+        /** The parts of a {@link Packed} value have been made. They are garbage once the function that needs them has ended. */
+        default void unpacked(long bytes) {}
     }
 
     /** Not a {@link SqlException}, as the shards evaluate leniently, and would turn that into NULL. */
@@ -140,6 +143,12 @@ public final class Supervision {
     public static void beforeLongRead(long bytes) {
         if (CURRENT.isBound()) {
             CURRENT.get().beforeLongRead(bytes);
+        }
+    }
+
+    static void unpacked(long bytes) {
+        if (CURRENT.isBound()) {
+            CURRENT.get().unpacked(bytes);
         }
     }
 
