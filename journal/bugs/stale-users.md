@@ -11,6 +11,6 @@ the step is void on any other. A repeat after an unanswered try keeps that versi
 
 Nearby: an open cursor or snapshot is now read only by confirmed users, and a new user can neither see nor cancel the statements of a dropped one of that name.
 
-**Cost.** A round of heartbeats for each login, and each second for each node. One more round trip for a change of users. A change that was made just as its coordinator failed gets `40003`, where its repeat used to succeed.
+**Cost.** A round of heartbeats for each login, and each second for each node. One more round trip for a change of users.
 
 **Tests.** `GivenUpRequestsTest.aDroppedUserCannotSetThePasswordOfANewOneOfThatName`; in `LateRequestsTest`, `aChangeIsMadeOnlyToTheUsersThatItExpects` and `aCoordinatorThatWakesFromAPauseTellsNobodyOfItsUsers`.

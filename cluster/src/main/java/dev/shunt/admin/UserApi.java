@@ -31,27 +31,33 @@ public interface UserApi {
     /** Or a group. */
     record User(String name, Role role, List<String> groups, boolean group) {}
 
-    /** With {@code usersVersion}, which the node fills in, it is refused if the users have changed since. */
+    /** The node fills in {@code usersVersion} and {@code changeId}. It is refused if the users have changed since that version. */
     record ChangeUser(
-            String author, UserChange change, @Since(5) Optional<Long> usersVersion) {
+            String author,
+            UserChange change,
+            @Since(5) Optional<Long> usersVersion,
+            @Since(5) Optional<Long> changeId) {
         public ChangeUser {
             Objects.requireNonNull(change, "change is missing");
         }
 
         public ChangeUser(String author, UserChange change) {
-            this(author, change, Optional.empty());
+            this(author, change, Optional.empty(), Optional.empty());
         }
     }
 
     record OwnPassword(
-            String author, ScramVerifier verifier, @Since(5) Optional<Long> usersVersion) {
+            String author,
+            ScramVerifier verifier,
+            @Since(5) Optional<Long> usersVersion,
+            @Since(5) Optional<Long> changeId) {
         public OwnPassword {
             Objects.requireNonNull(author, "author is missing");
             Objects.requireNonNull(verifier, "verifier is missing");
         }
 
         public OwnPassword(String author, ScramVerifier verifier) {
-            this(author, verifier, Optional.empty());
+            this(author, verifier, Optional.empty(), Optional.empty());
         }
     }
 

@@ -13,6 +13,7 @@ import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** Takes commands to the coordinator. Any that may change something goes as a {@link LeasedRequest}. */
 final class CommandSender {
@@ -58,14 +59,31 @@ final class CommandSender {
             long version = users.fetch(PATIENCE).version();
             // Were this judged by a later version, the change would be refused.
             Requester.current().login().require(Procedures.roleFor(name), name);
-            String expecting = Json.with(json, "users_version", Long.toString(version));
+            long id = ThreadLocalRandom.current().nextLong();
+            String expecting =
+                    Json.with(Json.with(json, "users_version", Long.toString(version)), "change_id", Long.toString(id));
             try {
                 return coordinator.change(() -> attempt(request, name, expecting), PATIENCE);
             } catch (SqlException failure) {
-                if (failure.state() != SqlState.SERIALIZATION_FAILURE || System.nanoTime() - deadline > 0) {
+                Optional<Long> winner =
+                        failure.state() == SqlState.OUTCOME_UNKNOWN ? changeThatMade(version + 1) : Optional.empty();
+                if (winner.equals(Optional.of(id))) {
+                    return new Answer(Json.write(new UserApi.Changed(version + 1)));
+                }
+                boolean wasOvertaken = winner.isPresent() || failure.state() == SqlState.SERIALIZATION_FAILURE;
+                if (!wasOvertaken || System.nanoTime() - deadline > 0) {
                     throw failure;
                 }
             }
+        }
+    }
+
+    /** Empty if nobody can say just now. */
+    private Optional<Long> changeThatMade(long version) {
+        try {
+            return coordinator.isInTouch() ? users.fetch(PATIENCE).changeThatMade(version) : Optional.empty();
+        } catch (SqlException _) {
+            return Optional.empty();
         }
     }
 

@@ -20,20 +20,28 @@ import java.util.stream.Stream;
  * Every user and group, in order of name. The founder is always there and always an admin, so that somebody is.
  *
  * @param droppedNames of the users and groups that were dropped, for as long as the graph grants to them, or a restore is unfinished
+ * @param lastChanges the ids of the requests that made the last versions, the newest last
  */
 public record Users(
         long version,
         List<Account> accounts,
-        @Since(Users.DROPPED_NAMES_LEVEL) Optional<List<String>> droppedNames) {
+        @Since(Users.DROPPED_NAMES_LEVEL) Optional<List<String>> droppedNames,
+        @Since(Users.LAST_CHANGES_LEVEL) Optional<List<Long>> lastChanges) {
     public static final int DROPPED_NAMES_LEVEL = 5;
+    public static final int LAST_CHANGES_LEVEL = 5;
     public static final String FOUNDER = "shunt";
     public static final Users AT_FIRST = new Users(0, List.of(new Account(FOUNDER, 0, Role.ADMIN, Optional.empty())));
 
     private static final int MAX_USERS = 1_000;
+    private static final int CHANGES_REMEMBERED = 128;
     private static final Pattern NAME = Pattern.compile("\\w[\\w.@-]{0,62}");
 
     public Users(long version, List<Account> accounts) {
         this(version, accounts, Optional.empty());
+    }
+
+    public Users(long version, List<Account> accounts, Optional<List<String>> droppedNames) {
+        this(version, accounts, droppedNames, Optional.empty());
     }
 
     /**
@@ -94,7 +102,25 @@ public record Users(
                                 ? new Account(FOUNDER, account.since, account.role, Optional.empty())
                                 : account)
                         .toList(),
-                droppedNames);
+                droppedNames,
+                lastChanges);
+    }
+
+    /** Notes the request that has made these of the version before. */
+    public Users madeBy(long changeId, Users before) {
+        List<Long> earlier = before.lastChanges.orElse(List.of());
+        List<Long> ids = Stream.concat(earlier.stream(), Stream.of(changeId))
+                .skip(Math.max(0, earlier.size() + 1 - CHANGES_REMEMBERED))
+                .toList();
+        return new Users(version, accounts, droppedNames, Optional.of(ids));
+    }
+
+    /** Empty if that version is yet to come, or its request is not remembered. */
+    public Optional<Long> changeThatMade(long earlierVersion) {
+        long age = version - earlierVersion;
+        return lastChanges
+                .filter(ids -> age >= 0 && age < ids.size())
+                .map(ids -> ids.reversed().get((int) age));
     }
 
     /** For a graph without grants. */

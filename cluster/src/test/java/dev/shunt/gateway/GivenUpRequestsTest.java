@@ -29,6 +29,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** The gateway's part in keeping a request from acting late. The coordinator here has this process's clock. */
 class GivenUpRequestsTest implements CallsOnly {
@@ -142,6 +144,31 @@ class GivenUpRequestsTest implements CallsOnly {
         assertThat(Json.read(((ToCoordinator.Command) sent.getFirst()).json(), UserApi.OwnPassword.class)
                         .usersVersion())
                 .contains(1L);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"true, 2", "false, 3"})
+    void aChangeOfUsersWhoseAnswerIsLostTakesEffectOnceAndGivesNoError(boolean wasMade, int tries) {
+        coordinator = command -> {
+            var request = Json.read(((ToCoordinator.Command) command).json(), UserApi.OwnPassword.class);
+            if (sent.size() == 1) {
+                change(wasMade ? request.changeId().orElseThrow() : 1);
+                change(2);
+                return CompletableFuture.failedFuture(new SqlException(SqlState.CLUSTER_UNAVAILABLE, "deposed"));
+            }
+            return request.usersVersion().orElseThrow() == users.version()
+                    ? CompletableFuture.completedFuture(new ToCoordinator.Answer("{}"))
+                    : CompletableFuture.failedFuture(
+                            new SqlException(SqlState.SERIALIZATION_FAILURE, "changed meanwhile"));
+        };
+
+        new Requester(login, () -> false).run(this::changeOwnPassword);
+
+        assertThat(sent).filteredOn(ToCoordinator.Command.class::isInstance).hasSize(tries);
+    }
+
+    private void change(long id) {
+        users = users.after(change(UserChange.Kind.ALTER)).madeBy(id, users);
     }
 
     private void write() {

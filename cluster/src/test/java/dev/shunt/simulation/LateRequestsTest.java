@@ -60,6 +60,7 @@ class LateRequestsTest {
 
         assertThat(failureOf(createRole("second", 0, lease()))).hasMessageContaining("changed meanwhile");
         assertThat(cluster.state().users().version()).isOne();
+        assertThat(cluster.state().users().changeThatMade(1)).contains((long) "first".hashCode());
     }
 
     @Test
@@ -86,7 +87,8 @@ class LateRequestsTest {
 
     private CompletableFuture<ToCoordinator.Answer> createRole(String name, long usersVersion, Lease lease) {
         var change = new UserChange(UserChange.Kind.CREATE_GROUP, name, Optional.empty(), Optional.empty());
-        String json = Json.write(new UserApi.ChangeUser("shunt", change, Optional.of(usersVersion)));
+        String json = Json.write(new UserApi.ChangeUser(
+                "shunt", change, Optional.of(usersVersion), Optional.of((long) name.hashCode())));
         return call(
                 ToCoordinator.ADMINISTER,
                 new ToCoordinator.Command(UserApi.CHANGE_USER.name(), json, Optional.of(lease)));

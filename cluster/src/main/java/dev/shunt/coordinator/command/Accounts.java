@@ -34,7 +34,10 @@ final class Accounts {
 
     CompletableFuture<UserApi.Changed> changeOwnPassword(UserApi.OwnPassword request) {
         return change(new UserApi.ChangeUser(
-                request.author(), UserChange.ofPassword(request.author(), request.verifier()), request.usersVersion()));
+                request.author(),
+                UserChange.ofPassword(request.author(), request.verifier()),
+                request.usersVersion(),
+                request.changeId()));
     }
 
     CompletableFuture<UserApi.Changed> change(UserApi.ChangeUser request) {
@@ -45,7 +48,11 @@ final class Accounts {
                 .isPresent()) {
             throw changedMeanwhile();
         }
-        Users next = users.after(change, hasGrants(), isInRestore());
+        Users changed = users.after(change, hasGrants(), isInRestore());
+        Users next = request.changeId()
+                .filter(_ -> term.shape().featureLevel() >= Users.LAST_CHANGES_LEVEL)
+                .map(id -> changed.madeBy(id, users))
+                .orElse(changed);
         return term.append(new Step.ChangeUsers(next)).thenApply(verdict -> {
             if (!verdict.applied()) {
                 throw changedMeanwhile();
