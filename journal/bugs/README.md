@@ -26,8 +26,8 @@ None of these has a test that is expected to fail, but for D3, K49, K54 and a pa
 | K29, K33, K35 | [Fixed in part](lag-on-busy-cores.md), and for a fault on busy cores only in the simulation: real nodes still lagged by up to 20.6 s. K35 was never traced, and K29 not run again on forty machines |
 | K27 | [Fixed for a widened column of PostgreSQL](tables-wait-for-a-second-copy.md). After DDL we see no fix that keeps transactions whole. Kafka was not reached |
 | K39 | Fixed in part. On overloaded cores [one rebuild kept no row in seven generations](../promise-audit.md). The fix's own pause of scans may have slowed it. No test |
-| K41, T2 | [Tried, and undone](conversion-starts-migrations-over.md): the fix stopped every conversion that has a hold |
-| W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md). Promoting a freed hold can still roll it back, and an interrupted `promote` leaves it with no limit, which is new |
+| K41, T2 | [Fixed in part](conversion-starts-migrations-over.md). A converted change keeps its share and its limit on disk, but still starts over |
+| W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md) |
 | K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it (no test), [a hold between two checkpoints](uncounted-key-passed-max-disk.md), and a paced `GROUP BY` (no test) |
 | K18, K25, K28, K44 | Fixed in part. What is left has a test that is expected to fail |
 | K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |

@@ -14,5 +14,4 @@ A view below an edit is still judged, even if it was failing already.
 
 **Cost.** None. Only the coordinator decides this, so no format or protocol changes.
 
-**Left.** A hold goes on if a row that comes later fails its own new view. A conversion makes it begin again, that row then counts as old, and the hold is rolled back.
-`Restart` would have to say that it had been judged. `SetAsideRebuildsTest.aHoldThatBeginsAgainOutlastsAFailingRow` is expected to fail.
+A converted hold was also rolled back for a row that had come while it was held. [That is fixed too](conversion-starts-migrations-over.md).

@@ -288,7 +288,7 @@ public record Journal(
     }
 
     /** Void if the plan was made from another version, or a migration has begun since that it overlaps or is in conflict with. */
-    Optional<Journal> begin(Step.BeginMigration step, CommitPoint committed) {
+    Optional<Journal> begin(Step.BeginMigration step, CommitPoint committed, boolean remembersHolds) {
         Migration migration = step.migration();
         if (!isDue(migration.id(), migration.submission())
                 || !isBasisOf(step)
@@ -303,7 +303,11 @@ public record Journal(
                 .rebuild()
                 .map(_ -> new Standstill(committed, migration.startedAtMillis(), Optional.empty()));
         Optional<Restart> restart = queue.find(migration.id()).flatMap(QueuedMigration::restart);
-        var building = RunningMigration.starting(migration, 0, standstill, restart.flatMap(Restart::holdRebuild));
+        var building = RunningMigration.starting(
+                migration,
+                0,
+                standstill,
+                restart.flatMap(Restart::purposeOfHold).filter(_ -> remembersHolds));
         RunningMigration started = restart.flatMap(Restart::holdLimit)
                 .flatMap(HoldLimit::freedBecause)
                 .map(why -> building.freed(why, migration.startedAtMillis()))

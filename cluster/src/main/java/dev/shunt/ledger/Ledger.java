@@ -698,7 +698,8 @@ public final class Ledger implements LogApplier {
         if (step.migration().plan().rebuild().isPresent() && hasLargeLoad()) {
             return Verdict.VOID;
         }
-        return moveTo(state.journal().begin(step, committed()).map(state::journalled));
+        return moveTo(
+                state.journal().begin(step, committed(), featureLevel() >= 5).map(state::journalled));
     }
 
     /** By their fingerprints. */

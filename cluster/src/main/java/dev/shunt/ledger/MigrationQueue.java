@@ -25,15 +25,13 @@ public record MigrationQueue(List<QueuedMigration> entries) {
         return blockersOf(id, claim, running, stalled(running));
     }
 
-    /** The holds that have begun, and the entries that wait for one, however indirectly. */
+    /** The holds that have begun, the restarts that let live views go first, and the entries that wait for one, however indirectly. */
     Set<Long> stalled(List<RunningMigration> running) {
         var stalled = new HashSet<Long>();
         running.stream()
                 .filter(each -> each.migration().hold())
                 .forEach(each -> stalled.add(each.migration().id()));
-        entries.stream()
-                .filter(each -> each.restart().isPresent() && each.submission().hold())
-                .forEach(each -> stalled.add(each.id()));
+        entries.stream().filter(QueuedMigration::restartsAfterLiveViews).forEach(each -> stalled.add(each.id()));
         for (QueuedMigration entry : entries) {
             if (blockersOf(entry.id(), entry.claim(), running, stalled).stream()
                     .anyMatch(blocker -> stalled.contains(blocker.migration()))) {

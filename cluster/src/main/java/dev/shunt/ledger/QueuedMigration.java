@@ -3,6 +3,7 @@ package dev.shunt.ledger;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Blocker;
+import dev.shunt.change.Budget;
 import dev.shunt.change.Edits;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
@@ -66,6 +67,16 @@ public record QueuedMigration(
 
     public QueuedMigration plannedAs(List<TableChange> nowTables, Claim nowClaim) {
         return new QueuedMigration(id, submission, request, expected, nowTables, nowClaim, restart);
+    }
+
+    /**
+     * Whether it begins again only once the cluster has built the views that are set aside, as all are after a conversion. If it built those
+     * with its own, a hold would keep them from their readers, and a limit that was judged without them would be passed.
+     */
+    public boolean restartsAfterLiveViews() {
+        return restart.isPresent()
+                && (submission.hold()
+                        || !request.options().budget().orElse(Budget.UNLIMITED).isUnlimited());
     }
 
     boolean isBeingPromoted() {

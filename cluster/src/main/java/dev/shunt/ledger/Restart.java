@@ -30,6 +30,28 @@ public record Restart(
         @Since(5) Optional<HoldLimit> holdLimit,
         @Since(5) Optional<HoldRebuild> holdRebuild) {
 
+    /** A conversion imports its journal at feature level 4, where only the reason can say that a hold had been ready. */
+    private static final String HELD_BEFORE_A_CONVERSION = "it was held, and is built again after an upgrade";
+
+    /** Its budget stays in its request. */
+    public static Restart afterAConversion(boolean wasHeld) {
+        return new Restart(
+                wasHeld ? HELD_BEFORE_A_CONVERSION : "it begins again after an upgrade",
+                false,
+                Optional.empty(),
+                CommitPoint.START,
+                0,
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
+                Optional.empty());
+    }
+
+    /** The same as {@link #holdRebuild}, but after a conversion too. */
+    Optional<HoldRebuild> purposeOfHold() {
+        return reason.equals(HELD_BEFORE_A_CONVERSION) ? Optional.of(HoldRebuild.TO_BE_HELD) : holdRebuild;
+    }
+
     /** Whether it is of a hold that was freed. That has outgrown all that was judged when it was admitted. */
     public boolean isForAPromotion() {
         return holdRebuild.equals(Optional.of(HoldRebuild.TO_BE_PROMOTED));

@@ -18,6 +18,8 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
+import dev.shunt.ledger.QueuedMigration;
+import dev.shunt.ledger.Restart;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
@@ -67,8 +69,9 @@ class SetAsideRebuildsTest {
         assertThat(cluster.state().published().failures()).isNotEmpty();
     }
 
-    @Test
-    void aHoldThatBeginsAgainOutlastsAFailingRow() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aHoldThatBeginsAgainOutlastsAFailingRow(boolean afterAConversion) {
         var options = new PlanOptions(false, false, false, Optional.empty()).holding(true);
         long id = rehearsal
                 .await(cluster.operator
@@ -82,6 +85,9 @@ class SetAsideRebuildsTest {
         cluster.audits.migrations().cancelling(id);
 
         beginAgain(id);
+        if (afterAConversion) {
+            queueAsConverted(id, options);
+        }
         world.runFor(ofSeconds(20));
 
         promised(() ->
@@ -92,6 +98,56 @@ class SetAsideRebuildsTest {
                         .orElseThrow()
                         .message())
                 .contains("stays held", "odds fails");
+    }
+
+    @Test
+    void aConvertedChangeWithABudgetDoesNotBuildTheViewsThatAreSetAside() {
+        long id = begin(Change.GREEN.target(), Budget.ofDisk(5L << 20));
+        PlanOptions options = rehearsal.migration().options();
+        beginAgain(id);
+        queueAsConverted(id, options);
+        setAside("by_customer");
+
+        world.runUntil(
+                "its second beginning",
+                Calm.PATIENCE,
+                () -> journal().running(id).isPresent());
+
+        assertThat(cluster.log.witness().setAside().all()).isEmpty();
+        world.runFor(ofSeconds(30));
+        assertThat(ended(id).phase()).isEqualTo(Phase.DONE);
+    }
+
+    @Test
+    void andKeepsToItsShare() {
+        long id = begin(Change.GREEN.target(), TINY_SHARE);
+        PlanOptions options = rehearsal.migration().options();
+        beginAgain(id);
+        queueAsConverted(id, options);
+
+        world.runUntil(
+                "its second beginning",
+                Calm.PATIENCE,
+                () -> journal().running(id).isPresent());
+
+        assertThat(rehearsal.migration().pacing().allowedRowsPerSecond()).isPresent();
+    }
+
+    private void queueAsConverted(long id, PlanOptions options) {
+        world.runUntil(
+                "it queued", Calm.PATIENCE, () -> journal().queue().find(id).isPresent());
+        QueuedMigration entry = journal().queue().find(id).orElseThrow();
+        var request = new MigrationApi.PlanRequest(
+                entry.request().sources(), options, entry.request().edits(), true);
+        var converted = new QueuedMigration(
+                id,
+                entry.submission(),
+                request,
+                entry.expected(),
+                entry.tables(),
+                entry.claim(),
+                Optional.of(Restart.afterAConversion(options.hold())));
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.Enqueue(converted)));
     }
 
     @Test

@@ -12,7 +12,6 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
-import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.ledger.Claim;
@@ -115,16 +114,7 @@ final class CarriedJournal {
                 as(PlanOptions.class, migration.options()),
                 migration.edits().map(edits -> mended(as(Edits.class, edits))),
                 migration.allowMassDrop());
-        var restart = new Restart(
-                "it begins again after an upgrade",
-                false,
-                Optional.empty(),
-                CommitPoint.START,
-                0,
-                Optional.empty(),
-                Optional.empty(),
-                Optional.empty(),
-                Optional.empty());
+        Restart restart = Restart.afterAConversion(migration.stage() == UnfinishedMigration.Stage.HELD);
         return new QueuedMigration(
                 migration.id(),
                 as(Submission.class, migration.submission()),

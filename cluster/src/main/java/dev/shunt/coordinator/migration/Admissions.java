@@ -414,7 +414,7 @@ public final class Admissions {
             Estimate estimate = plan.tables().isEmpty() ? Estimate.OF_NOTHING : Estimate.OF_METADATA;
             return CompletableFuture.completedFuture(new Admission.Admitted(planned, Forecast.of(estimate)));
         }
-        Candidate candidate = candidate(journal, plan, budgetOf(request), keys);
+        Candidate candidate = candidate(journal, plan, budgetToJudge(journal, request), keys);
         UnaryOperator<Ruling> excuse =
                 isOwed(journal, request, planned) ? Ruling::whateverTheTraffic : ruling -> ruling;
         return rule(candidate, look, Duration.ZERO)
@@ -445,6 +445,14 @@ public final class Admissions {
         return planned.edits().isEmpty()
                 && budgetOf(request).isUnlimited()
                 && term.ledger().setAside().all().stream().anyMatch(group -> group.cause() == SetAside.Cause.IMPORTED);
+    }
+
+    /** One that begins again was admitted under its limits, and only needs its pace. */
+    private static Budget budgetToJudge(Journal journal, PlanRequest request) {
+        Budget budget = budgetOf(request);
+        return beginsAgain(journal, request)
+                ? budget.cpuShare().map(Budget.UNLIMITED::withShare).orElse(Budget.UNLIMITED)
+                : budget;
     }
 
     private static boolean beginsAgain(Journal journal, PlanRequest request) {
@@ -514,7 +522,7 @@ public final class Admissions {
                         sources,
                         each -> term.ledger().setAside().plan(each, journal, sources, request.options()))
                 .withObstacle(Set.of(ChangeClass.GREEN), "so many rows differ that a patch would take longer");
-        return rule(candidate(journal, plan, budgetOf(request), keys), Look.CLOSE, Duration.ZERO)
+        return rule(candidate(journal, plan, budgetToJudge(journal, request), keys), Look.CLOSE, Duration.ZERO)
                 .thenApply(ruling -> Optional.of(ruling.forecast)
                         .filter(copy -> ruling.objections.isEmpty()
                                 && copy.estimate().seconds() < patches.seconds()

@@ -60,7 +60,11 @@ final class Restarts {
                 || !Collections.disjoint(admitted.planned().claim().footprint().changed(), viewsCatchingUp())) {
             return admitted;
         }
-        var pacing = new Pacing(entry.restart().get().allowedRowsPerSecond());
+        // After a conversion its share is in its request, and so in the forecast.
+        var pacing = new Pacing(entry.restart()
+                .get()
+                .allowedRowsPerSecond()
+                .or(admitted.forecast().pacing()::allowedRowsPerSecond));
         return new Admission.Admitted(admitted.planned(), admitted.forecast().with(pacing));
     }
 
@@ -92,7 +96,7 @@ final class Restarts {
                 && !semantics.holdsBack(restart)
                 && restart.canBeginAt(term.ledger().frontierFor(entry.claim().footprint()))
                 && !(entry.submission().hold() && anApplyCanBuildAgain())
-                && (viewsCatchingUp().isEmpty() || !(entry.submission().hold() || isInTheWayOfARebuild(entry)));
+                && (viewsCatchingUp().isEmpty() || !(entry.restartsAfterLiveViews() || isInTheWayOfARebuild(entry)));
     }
 
     private boolean anApplyCanBuildAgain() {

@@ -150,13 +150,13 @@ record OldMigration(
         return footprint.overlaps(other.footprint) || (plan.rebuild.isPresent() && other.plan.rebuild.isPresent());
     }
 
-    /** Its edits and losses of data have been allowed once, and its limits have been judged. */
+    /** Its edits and losses of data have been allowed once. Its budget has been judged, and is still to be kept. */
     Waiting restarting() {
         var again = new Choices(
                 options.map(Choices::fullRefresh).orElse(true),
                 false,
                 true,
-                Optional.empty(),
+                options.flatMap(Choices::budget),
                 plan.next.retainMillis(),
                 submission.hold());
         var request =

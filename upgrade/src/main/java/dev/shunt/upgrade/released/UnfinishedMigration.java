@@ -13,7 +13,7 @@ import java.util.Set;
  *
  * @param sources the whole graph as it was asked for. Others may have gone live since, so only {@code edits} says what it changes
  * @param edits absent if the files replace whatever is live
- * @param options for one that had begun, those with which the old build would have begun it again
+ * @param options for one that had begun, those with which the old build would have begun it again, and its budget
  * @param expected the plan that its author confirmed, if it has not begun
  * @param tables what it would have done when it was last planned
  */
