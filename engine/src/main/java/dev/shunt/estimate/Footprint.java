@@ -77,9 +77,11 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     }
 
     private double bytesOnTheWay(WorkCount.StoreWork work, double seconds) {
-        double runs = 1 + work.shuffledBytes / shards / PILE_BYTES + seconds / Math.max(1, count.stages());
+        double runs = 1 + work.shuffledBytes / shards / PILE_BYTES + seconds * count.partOfTheTime(work.stage);
         double merged = Math.clamp((runs - 2) / 2, 0, 1);
-        return Writes.met(work.storedBytes, work.shuffledBytes, runs) - (1 - merged) * work.storedBytes;
+        // Keys that come in turn, as a counter's do, are in every run that has room for them.
+        double inRuns = Math.min(Math.max(work.fedBytes, work.storedBytes), runs * work.storedBytes);
+        return inRuns - (1 - merged) * work.storedBytes;
     }
 
     /** What writers change meanwhile. A checkpoint holds a row once, however often it was written, and there is about one a second. */

@@ -1,5 +1,6 @@
 package dev.shunt.estimate;
 
+import java.util.HashMap;
 import dev.shunt.change.Budget;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -106,6 +107,9 @@ final class WorkCount {
 
         double shuffledBytes;
 
+        /** The same if a scan added up nothing before it sent its rows, as when a pace keeps its pieces small. */
+        double fedBytes;
+
         double upkeepSteps;
         /** Those of {@link #steps} that were timed, and not counted. */
         double timedSteps;
@@ -148,6 +152,7 @@ final class WorkCount {
     private final Set<Source> probedSources = new HashSet<>();
     private int stages;
     private double charge;
+    private final Map<Integer, Double> chargeByStage = new HashMap<>();
     private double stepsLostToPatches;
 
     WorkCount(Scope scope, Observations observed, Budget budget, ExpressionTimer timer) {
@@ -204,6 +209,11 @@ final class WorkCount {
         return stages;
     }
 
+    /** The part of the migration's time that a stage may take. A pace is in rows read, so one that reads most of them takes most of it. */
+    double partOfTheTime(int stage) {
+        return Math.max(1.0 / Math.max(1, stages), chargeByStage.get(stage) / Math.max(1, charge));
+    }
+
     /** The changes of live stores that the added inputs take in. */
     double arrivalsPerSecond() {
         return edges.stream()
@@ -216,6 +226,7 @@ final class WorkCount {
 
     private void count(Store.Derived store, List<StoreInput> inputs) {
         var work = new StoreWork();
+        double chargeBefore = charge;
         Optional<StoreId> holder = scope.holderOf(store.id());
         if (holder.isEmpty()) {
             contents.define(store, inputs);
@@ -264,6 +275,7 @@ final class WorkCount {
         }
         work.steps += work.stage == 0 ? 0 : Steps.STORE * observed.shape().shardCount();
         stages = Math.max(stages, work.stage);
+        chargeByStage.merge(work.stage, charge - chargeBefore, Double::sum);
         stores.put(store.id(), work);
     }
 
@@ -334,6 +346,7 @@ final class WorkCount {
                 * rowBytes
                 * (fill.isPresent() || scope.store(edge.target) instanceof Store.Groups ? 1 : ROWS_OF_A_CHANGE);
         work.shuffledBytes += rows * uncancelled * edge.writes.shuffled() * rowBytes;
+        work.fedBytes += rows * uncancelled * Math.max(edge.writes.shuffled(), edge.writes.aggregated() / edge.sharers) * rowBytes;
         if (scope.store(edge.target).forkOf().isPresent() || fill.isEmpty()) {
             work.migrated = combined(edge, work.migrated, migrated.times(keysOfEach * edge.sharers));
         }

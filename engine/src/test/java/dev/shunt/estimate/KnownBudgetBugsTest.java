@@ -72,6 +72,21 @@ class KnownBudgetBugsTest {
         assertThat(onOneNode / (160.0 * ROWS * times)).isBetween(leastCopies, mostCopies);
     }
 
+    /** A backfill saves a run each second, however slowly it goes, and here each has every group. */
+    @ParameterizedTest
+    @ValueSource(strings = {"", "CREATE VIEW w AS SELECT n, max(label) AS m FROM v GROUP BY 1; CREATE VIEW x AS SELECT m, count(*) FROM w GROUP BY 1;"})
+    void thePeakOfAPacedChangeHasARunForEachSecond(String furtherStages) {
+        loadScans();
+        Plan plan = rig.plan(with("SELECT md5((id % 500)::text) AS label, count(*) AS n FROM scans GROUP BY 1") + furtherStages);
+
+        Forecast forecast = rig.forecastEnlarged(plan, 300, Budget.UNLIMITED.withShare(0.0001), () -> 0);
+
+        double seconds = forecast.estimate().seconds();
+        assertThat(seconds).isBetween(20.0, 300.0 * ROWS / 500);
+        // Nothing compresses a hash to less than its 16 bytes.
+        assertThat((double) forecast.peakBytes()).isGreaterThan(16 * 500 * seconds);
+    }
+
     /** A fractional power of a NUMERIC takes tens of microseconds, and a sum takes nanoseconds. */
     @Test
     void aCostlyExpressionIsEstimatedToTakeLonger() {
