@@ -5,6 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 import dev.shunt.topology.NodeId;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.ToDoubleFunction;
@@ -25,6 +26,23 @@ public record Capacity(ProcessorTimes.Cores cores, double sumsPerSecond, double 
     /** Neighbours that take a core's time also take its caches, which the sum does not need. */
     private static final double CROWDING = 1.5;
 
+    /** On the kind of machine on which the costs of a migration's work were measured. */
+    private static final double USUAL_SUMS_PER_SECOND = 5_000;
+
+    /** How many such cores there are for each shard, which can use no more than one of its node's. Empty if no node is given. */
+    public static OptionalDouble usualCoresOfAShard(Map<NodeId, Capacity> nodes, double shardsOfANode) {
+        return speeds(nodes).entrySet().stream()
+                .mapToDouble(node -> Math.min(
+                                node.getValue() / shardsOfANode,
+                                nodes.get(node.getKey()).speedOfACore())
+                        / USUAL_SUMS_PER_SECOND)
+                .average();
+    }
+
+    private double speedOfACore() {
+        return sumsPerSecond * Math.pow(1 - stolen, CROWDING);
+    }
+
     /** The share of its time in which the node's part of the machine is running it, or waiting to. */
     public double utilization() {
         return own * cores.count() / cores.quota() / (1 - stolen);
@@ -41,8 +59,7 @@ public record Capacity(ProcessorTimes.Cores cores, double sumsPerSecond, double 
     private double speedAmong(List<Capacity> sharers) {
         double otherPrograms = mean(sharers, Capacity::busy) - sharers.size() * mean(sharers, Capacity::own);
         double freeCores = cores.count() * Math.clamp(1 - otherPrograms, FAIR_SHARE, 1);
-        return Math.min(cores.quota(), freeCores / sharers.size())
-                * mean(sharers, node -> node.sumsPerSecond * Math.pow(1 - node.stolen, CROWDING));
+        return Math.min(cores.quota(), freeCores / sharers.size()) * mean(sharers, Capacity::speedOfACore);
     }
 
     @Override

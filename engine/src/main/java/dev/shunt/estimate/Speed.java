@@ -107,6 +107,20 @@ public record Speed(
                 shownSteps);
     }
 
+    /**
+     * The same, on machines that have been measured. Where they are far slower than the guess, the bound widens to cover that.
+     * The expected time and the pace stay, as a little arithmetic says too little of a migration's work to go by.
+     *
+     * @param usualCores what each shard has, in cores like those that the {@link Steps} were measured on
+     */
+    public Speed onCores(double usualCores) {
+        double slowness = Math.min(stepsPerSecond, FIRST_GUESS.stepsPerSecond) / (usualCores * Steps.IN_A_SECOND);
+        double needed = Math.min(MOST_DOUBT, LEAST_DOUBT * slowness);
+        return needed <= Math.max(doubt, FIRST_GUESS.doubt)
+                ? this
+                : new Speed(stepsPerSecond, overheadSeconds, coldSeconds, needed, diskDoubt, shownSteps);
+    }
+
     /** A scan of two seconds says little of a build of minutes, which sorts, saves and waits for the slowest node. */
     Speed forWorkOf(double stepsPerShard) {
         double known = Math.min(1, LARGEST_COMPARABLE * shownSteps / Math.max(1, stepsPerShard));

@@ -5,6 +5,8 @@ package dev.shunt.estimate;
  * and {@link Speed} says how long it takes here.
  */
 final class Steps {
+    static final double IN_A_SECOND = 1e9;
+
     /** Reading a row of a table, an index or groups. */
     static final double READ = 22;
 

@@ -1,6 +1,5 @@
 package dev.shunt.estimate;
 
-import java.util.HashMap;
 import dev.shunt.change.Budget;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -12,6 +11,7 @@ import dev.shunt.estimate.sample.Sample;
 import dev.shunt.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -346,7 +346,10 @@ final class WorkCount {
                 * rowBytes
                 * (fill.isPresent() || scope.store(edge.target) instanceof Store.Groups ? 1 : ROWS_OF_A_CHANGE);
         work.shuffledBytes += rows * uncancelled * edge.writes.shuffled() * rowBytes;
-        work.fedBytes += rows * uncancelled * Math.max(edge.writes.shuffled(), edge.writes.aggregated() / edge.sharers) * rowBytes;
+        work.fedBytes += rows
+                * uncancelled
+                * Math.max(edge.writes.shuffled(), edge.writes.aggregated() / edge.sharers)
+                * rowBytes;
         if (scope.store(edge.target).forkOf().isPresent() || fill.isEmpty()) {
             work.migrated = combined(edge, work.migrated, migrated.times(keysOfEach * edge.sharers));
         }

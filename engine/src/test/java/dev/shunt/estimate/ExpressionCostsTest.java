@@ -98,8 +98,21 @@ class ExpressionCostsTest {
 
     @Test
     void oneWithALittleOfThemDoes() {
-        var timed =
-                forecast(CALL, Budget.UNLIMITED, clock(_ -> COLD_NANOS / 25)).estimate();
+        assertThatSpeedIsLearnt(COLD_NANOS / 25);
+    }
+
+    /** Some 0.2 µs for each row, which is more than the rest of its work. */
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A change whose expressions take longer than the rest of its work teaches the cluster nothing of its speed",
+            withExceptions = AssertionError.class)
+    void soDoesOneWithALittleMore() {
+        assertThatSpeedIsLearnt(COLD_NANOS / 10);
+    }
+
+    private void assertThatSpeedIsLearnt(long nanosOfABatch) {
+        var timed = forecast(CALL, Budget.UNLIMITED, clock(_ -> nanosOfABatch)).estimate();
         var untimed = forecast(CALL, Budget.UNLIMITED, () -> 0).estimate();
 
         assertThat(timed.seconds()).isGreaterThan(untimed.seconds());
@@ -143,8 +156,18 @@ class ExpressionCostsTest {
 
     /** The same change and time, where each shard has a core of its own that is a twelfth as fast. */
     @Test
+    void andOneOfSlowCoresThatHaveBeenMeasured() {
+        Speed speed = Speed.learntFrom(
+                List.of(), new ClusterShape(Shapes.onHosts("aaa").peers(), 48), 48);
+
+        assertThat(CostModel.upperSeconds(4.2, 0, speed.onCores(1.0 / 12))).isGreaterThan(33.1);
+        assertThat(speed.onCores(0.25)).isEqualTo(speed);
+    }
+
+    /** As in a node's first ten seconds. */
+    @Test
     @ExpectedToFail(
-            value = "A first change that is mostly expressions passes its bound on slow cores",
+            value = "A first change passes its bound on slow cores that have not been measured",
             withExceptions = BrokenPromise.class)
     void andOneOfSlowCores() {
         Speed speed = Speed.learntFrom(

@@ -74,10 +74,15 @@ class KnownBudgetBugsTest {
 
     /** A backfill saves a run each second, however slowly it goes, and here each has every group. */
     @ParameterizedTest
-    @ValueSource(strings = {"", "CREATE VIEW w AS SELECT n, max(label) AS m FROM v GROUP BY 1; CREATE VIEW x AS SELECT m, count(*) FROM w GROUP BY 1;"})
+    @ValueSource(
+            strings = {
+                "",
+                "CREATE VIEW w AS SELECT n, max(label) AS m FROM v GROUP BY 1; CREATE VIEW x AS SELECT m, count(*) FROM w GROUP BY 1;"
+            })
     void thePeakOfAPacedChangeHasARunForEachSecond(String furtherStages) {
         loadScans();
-        Plan plan = rig.plan(with("SELECT md5((id % 500)::text) AS label, count(*) AS n FROM scans GROUP BY 1") + furtherStages);
+        Plan plan = rig.plan(
+                with("SELECT md5((id % 500)::text) AS label, count(*) AS n FROM scans GROUP BY 1") + furtherStages);
 
         Forecast forecast = rig.forecastEnlarged(plan, 300, Budget.UNLIMITED.withShare(0.0001), () -> 0);
 
@@ -361,8 +366,9 @@ class KnownBudgetBugsTest {
     }
 
     /** The last view needs one more column in the join's index, so a wider index replaces that. */
-    @Test
-    void viewsThatLeaveNoRoomAreRefusedBesideOneThatWidensAnIndexToo() {
+    @ParameterizedTest
+    @ValueSource(doubles = {450_000, 300_000, 350_000, 400_000, 500_000, 600_000, 800_000, 1_200_000})
+    void viewsThatLeaveNoRoomAreRefusedBesideOneThatWidensAnIndexToo(double rowsPerSecond) {
         loadScans();
         rig.load("audits", 100, id -> new Object[] {id, id, id * 20});
         String joined = "SELECT score, sum(%s) FROM scans JOIN audits USING (depot) GROUP BY 1";
@@ -375,7 +381,7 @@ class KnownBudgetBugsTest {
         Plan widening = rig.plan(costly + "CREATE VIEW v3 AS " + joined.formatted("parcel"));
         StoreId scans = rig.live().catalog().tables().get("scans").store().id();
         StoreId index = rig.live().dataflow().stores().get(2).id();
-        var traffic = new Observations.Traffic(0.9, 0.5, Map.of(scans, 450_000.0, index, 450_000.0));
+        var traffic = new Observations.Traffic(0.9, 0.5, Map.of(scans, rowsPerSecond, index, rowsPerSecond));
         // Not an assertion, whose failure would pass for the expected one.
         var _ = Judge.objections(rig.forecast(rig.plan(costly), traffic, Budget.UNLIMITED), Budget.UNLIMITED, MUCH_DISK)
                 .getFirst();

@@ -702,7 +702,13 @@ public final class Admissions {
         ExpressionTimer timer = look == Look.GLANCE
                 ? ExpressionTimer.forAGlance(term.loop()::processorNanos)
                 : new ExpressionTimer(term.loop()::processorNanos);
-        var model = new CostModel(candidate.plan, candidate.scope, observed, candidate.speed, candidate.budget, timer);
+        var model = new CostModel(
+                candidate.plan,
+                candidate.scope,
+                observed,
+                surveyor.onTheseMachines(candidate.speed),
+                candidate.budget,
+                timer);
         Forecast forecast = model.forecast();
         List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());
         return new Ruling(

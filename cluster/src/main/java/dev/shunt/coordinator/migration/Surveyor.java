@@ -5,8 +5,10 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Observations;
+import dev.shunt.estimate.Speed;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.SampledRows;
+import dev.shunt.health.Capacity;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
@@ -15,6 +17,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -27,6 +30,7 @@ public final class Surveyor {
     private final LeaderTerm term;
     private final Roster roster;
     private final TrafficMeter meter;
+    private volatile OptionalDouble usualCoresOfAShard = OptionalDouble.empty();
 
     /** {@code complete} if every shard was sampled. Otherwise those that were stand for the others. */
     record Survey(Observations observations, boolean complete) {}
@@ -39,6 +43,7 @@ public final class Surveyor {
 
     /** Call it on the loop. It does not fail. */
     CompletableFuture<Survey> survey(List<StoreId> stores, Depth depth) {
+        usualCoresOfAShard = measureCores();
         var request = new ToWorker.TakeSamples(stores, depth);
         var calls = new ArrayList<CompletableFuture<ToWorker.Samples>>();
         for (NodeId node : term.state().generation().members()) {
@@ -62,6 +67,20 @@ public final class Surveyor {
     /** Call it on the loop. */
     Observations.Traffic traffic() {
         return meter.traffic(term.loop().now());
+    }
+
+    /** That speed, on the machines as the last survey found them. Safe from any thread. */
+    Speed onTheseMachines(Speed learnt) {
+        OptionalDouble cores = usualCoresOfAShard;
+        return cores.isPresent() ? learnt.onCores(cores.getAsDouble()) : learnt;
+    }
+
+    private OptionalDouble measureCores() {
+        var capacities = new TreeMap<NodeId, Capacity>();
+        roster.reports().forEach((node, report) -> report.capacity().ifPresent(own -> capacities.put(node, own)));
+        return Capacity.usualCoresOfAShard(
+                capacities,
+                (double) term.shape().shardCount() / term.shape().staying().size());
     }
 
     /** On the node that has least. */
