@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofSeconds;
@@ -32,6 +33,7 @@ import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -49,6 +51,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Loads that take a minute of virtual time, at a hundredth of the real limits. */
 class CostlyLoadTest {
@@ -223,6 +226,23 @@ class CostlyLoadTest {
         chargeForRows();
 
         assertThat(await(cluster.operator.follow(begun)).elapsedMillis()).isLessThan(window.toMillis());
+    }
+
+    /** It is expected to take 40 s, which the window holds three times, and takes five minutes. */
+    @Test
+    @ExpectedToFail(
+            value = "A later load that takes far longer than expected takes a change past its window",
+            withExceptions = BrokenPromise.class)
+    void norDoesOneThatTakesFarLongerThanExpected() {
+        Duration window = ofSeconds(150);
+        slowEpochs();
+        MigrationReport begun = regroup(within(window));
+
+        pointOf(client().load(basis, orders(FIRST_KEY, 2 * ALWAYS_LARGE_ROWS)));
+        chargeForRows();
+
+        MigrationReport ended = await(cluster.operator.follow(begun));
+        promised(() -> assertThat(ended.elapsedMillis()).isLessThan(window.toMillis()));
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.shunt.simulation;
 import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -116,6 +117,44 @@ class OverrunTest {
         assertThat(ended.phase()).isEqualTo(Phase.DONE);
         assertThat(rehearsal.migration().plan().transition().forks()).isZero();
         Calm.settle(cluster, CompletableFuture.completedFuture(null));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A patch of groups alone is admitted under a window that cannot hold the build which follows its failure",
+            withExceptions = BrokenPromise.class)
+    void soMustTheWindowOfAPatchOfGroupsAlone() {
+        double alone = boundOfAPatchOfGroups(Budget.UNLIMITED);
+        double withAWindow = boundOfAPatchOfGroups(
+                new Budget(Optional.of(60_000L), Optional.empty(), Optional.empty(), Optional.empty()));
+
+        promised(() -> assertThat(withAWindow).isGreaterThan(alone + 1));
+    }
+
+    /** The patch then fails, and its view is built anew. */
+    private double boundOfAPatchOfGroups(Budget budget) {
+        start(Setup.steady());
+        stopTraffic();
+        String view =
+                "CREATE MATERIALIZED VIEW lots AS SELECT id %% 7 AS lot, count(*) AS n FROM orders WHERE id > %d GROUP BY 1;";
+        List<SourceFile> before = List.of(new SourceFile("lots.sql", view.formatted(1)));
+        List<SourceFile> after = List.of(new SourceFile("lots.sql", view.formatted(9)));
+        var options = new PlanOptions(false, false, true, Optional.of(budget));
+        rehearsal.await(cluster.operator
+                .offerEdit(List.of(), before, options)
+                .thenCompose(reply -> cluster.operator.follow(reply.migration().orElseThrow())));
+        failBackfills(this::isFork);
+        steps.clear();
+
+        MigrationReport begun = rehearsal
+                .await(cluster.operator.offerEdit(before, after, options))
+                .migration()
+                .orElseThrow();
+
+        assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
+        assertThat(steps).filteredOn(Step.Replan.class::isInstance).hasSize(1);
+        return begun.estimate().upperSeconds();
     }
 
     private MigrationReport beginThePatch(long windowMillis) {

@@ -146,6 +146,16 @@ class KnownBudgetBugsTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The bounds of a change without limits rest on a small sample, which misses a rare key",
+            withExceptions = AssertionError.class)
+    void aGlanceCountsARareJoinKeyToo() {
+        rig.glanceOnly();
+
+        aRareJoinKeyWithManyPairsIsCounted();
+    }
+
+    @Test
     void aRareJoinKeyWithManyPairsIsCounted() {
         rig.load("scans", 100_000, id -> {
             boolean unsorted = id % 997 == 977;
