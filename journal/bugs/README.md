@@ -28,7 +28,7 @@ None of these has a test that is expected to fail, but for D3, K49, K54 and a pa
 | K39 | Fixed in part. On overloaded cores [one rebuild kept no row in seven generations](../promise-audit.md). The fix's own pause of scans may have slowed it. No test |
 | K41, T2 | [Fixed in part](conversion-starts-migrations-over.md). A converted change keeps its share and its limit on disk, but still starts over |
 | W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md) |
-| K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it (no test), [a hold between two checkpoints](uncounted-key-passed-max-disk.md), and a paced `GROUP BY` (no test) |
+| K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it, and [a hold between two checkpoints](uncounted-key-passed-max-disk.md) |
 | K18, K25, K28, K44 | Fixed in part. What is left has a test that is expected to fail |
 | K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
 | K12, K47's slow cores, K48 | Not reached. Each has a test that is expected to fail |
@@ -151,6 +151,8 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Declarations from before the history could still vanish (G1 to G4)](declarations-without-an-author.md)
 - [Errors told a user of relations that it may not see (K53)](errors-named-hidden-relations.md)
 - [Failed output went unnoticed, and some errors lacked their format (U9, U10)](output-that-was-not-written.md)
+- [A paced `GROUP BY` passed `--max-disk` (K46)](paced-change-passed-max-disk.md)
+- [A first change was late on slow cores (K47, T5 to T7)](first-change-late-on-slow-cores.md)
 - [Filling a source's column ignored its origin's speed and its share (K47)](fill-ignored-its-origin-and-its-share.md)
 - [A failover of MySQL that lost a commit left a table wrong (S3-5)](mysql-failover-lost-commits.md)
 - [A sink went on over a topic that had lost its last records (S3-6)](sink-topic-lost-its-end.md)

@@ -31,8 +31,6 @@ It also found that a promotion which did not fit, or met a failing row, rolled t
 
 A hold that begins again for any reason now remembers that it had been ready, so a failing row does not end it. That takes a field and a step at level 5. Each refused promotion for a failing row costs a whole build.
 
-One more find is open. As in `b213ac10`, a `GROUP BY` at a share of 0.5% took 26 MB under a bound of 8.5 MB, probably as it saves a run each second.
-
 ## The row
 **Tried, and undone.** We lifted the limit on a row's time for changes that a person can cancel. On a real node, a view with a pattern of 30 s for one row then went live after 92 s.
 Beside a row that would have taken hours, a write showed within 0.04 s, and `cancel` freed the core.

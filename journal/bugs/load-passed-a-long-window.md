@@ -11,7 +11,7 @@ From feature level 5 the gateway is told why, and then waits until the migration
 
 Holding every load back for every window would need no guess, but a window of an hour would then stop a load of ten seconds.
 
-**What is left.** A load that takes over three times the guess can still pass a window.
+**What is left.** A load that takes over three times the guess can still pass a window. `CostlyLoadTest.norDoesOneThatTakesFarLongerThanExpected` is marked.
 
 **Statements.** One that had read over 200,000 keys, or reserved its place, asked for its turn without saying how many rows it had, and so waited only for a window's last minute.
 From feature level 5 it says so, and is judged as a load is. It still gives up with `40001` after two minutes. The test is `CostlyLoadTest.oneOfMinutesWaitsForALongWindowToo`.

@@ -15,7 +15,7 @@ If only the build fits, it is taken at once. A migration that falls back keeps t
 | Those whose samples show a large key | The bug is the key that they do not show |
 | Those that reach a join, a ranking or a window | Chosen. By our reading of the operators, only those hold a key's whole change at once. A patch of groups takes a row at a time |
 
-**What is left.** Any patch still falls back as a last resort, as after nodes have died twice in it. One that was not charged is then called late.
+**What is left.** Any patch still falls back as a last resort, as after nodes have died twice in it. One that was not charged is then called late. `OverrunTest.soMustTheWindowOfAPatchOfGroupsAlone` is marked.
 
 **Cost.** A second plan and survey at admission. A quick patch below a join is refused if its window could not hold the build.
 
