@@ -30,11 +30,13 @@ None of these has a test that is expected to fail, but for D3, K49, K54 and a pa
 | W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md) |
 | K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it, and [a hold between two checkpoints](uncounted-key-passed-max-disk.md) |
 | K18, K25, K28, K44 | Fixed in part. What is left has a test that is expected to fail |
-| K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, with no test. K30's delays and K34's report of 0 kB/s were never traced |
-| K12, K47's slow cores, K48 | Not reached. Each has a test that is expected to fail |
+| K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, of which only K43's has a test. K30's delays and K34's report of 0 kB/s were never traced |
+| K12 | Not reached. It has a test that is expected to fail |
+| K47, T7 | [Fixed for cores that have been measured](first-change-late-on-slow-cores.md). The rest, and T7's original input, are expected to fail |
+| K48 | [Tried](changes-that-fit-are-refused.md). Each way that we found would pass a budget |
 | S3-7 | [A needless stop under Group Replication](needless-stops-of-debezium-sources.md). Thought over, with no fix written |
 | O2-8, P2-5, R3-9 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, a small node refuses some long statements that it ran before, and [crowds on long rows wait for minutes](waiting-scans-kept-long-rows.md) |
-| T3 to T7, T9, T12, and the six older probes that cannot run | Not reached. T7's original input fails today. Nor has the promise check been taught the new kinds of request |
+| T3, T4, T9, T12, and the six older probes that cannot run | Not reached. Nor has the promise check been taught the new kinds of request |
 
 K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. Nor is M10: a broken link may have led to a folder of definitions.
 Nor is it one that a plain `revert` is refused after a migration of only sources: it would otherwise undo an earlier migration than the history's last.

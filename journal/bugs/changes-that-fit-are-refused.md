@@ -13,7 +13,7 @@ A fix must sample the rows that were written lately, and follow them to the join
 ## A removed join
 `ChangedJoinsTest.soIsItFromSamplesThatShareFewKeys`: 1,797 rows are estimated, and 403 written. One order in a hundred has no customer, and two small samples cannot show that.
 
-**Tried.** Trusting 10 shared keys, and not 100. The estimate stayed at 1,797. Taking every order to have its customer would pass, and would break `--max-disk` wherever many have none.
+**Tried.** Trusting 10 shared keys, and not 100. The estimate stayed at 1,797. Taking every order to have its customer would mend this case, and break `--max-disk` wherever many have none.
 The counts of keys that a budget pays for bound the pairs only from above, and this needs a bound from below.
 
 ## A small rebuild under slow epochs
