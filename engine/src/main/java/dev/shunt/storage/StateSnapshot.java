@@ -5,14 +5,6 @@ package dev.shunt.storage;
  * replica is replaced, reads throw an exception.
  */
 public interface StateSnapshot extends StateReader, AutoCloseable {
-    /**
-     * About how much is stored for the keys from {@code from} up to {@code until}, which is null for the end. It reads
-     * no entries, so it counts old versions too, and is blind to anything smaller than a block of the disk.
-     */
-    default long approximateBytes(int space, byte[] from, byte[] until) {
-        throw new UnsupportedOperationException();
-    }
-
     @Override
     void close();
 }

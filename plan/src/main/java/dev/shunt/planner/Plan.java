@@ -58,11 +58,6 @@ public record Plan(
         return new Plan(others, transition, next, nextFreeNumber, work, rebuild);
     }
 
-    /** Whether one with these tables may first be read long after it was made, as it is held or has live rows to go through. */
-    public static boolean outlastsItsTime(List<TableChange> tables, boolean hold) {
-        return hold || tables.stream().anyMatch(table -> !table.readsFrom().isEmpty());
-    }
-
     /** How many of the live tables and views it does not list. */
     public int untouchedOf(GraphVersion live) {
         var names = new HashSet<>(live.catalog().relations().keySet());

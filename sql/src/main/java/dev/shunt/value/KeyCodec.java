@@ -136,15 +136,7 @@ public final class KeyCodec {
         };
     }
 
-    /** Whether the bytes, which may be any, start with a whole ascending integer that is not negative. */
-    public static boolean startsWithNatural(byte[] key) {
-        return key.length > 0
-                && key[0] >= SMALL_INTEGER
-                && key[0] < LAST_SMALL_INTEGER + Long.BYTES
-                && key.length > key[0] - LAST_SMALL_INTEGER;
-    }
-
-    /** That integer. */
+    /** The ascending integer, not negative, that the bytes start with. */
     public static long firstNatural(byte[] key) {
         return readInteger(new ByteReader(key), 0);
     }

@@ -100,15 +100,6 @@ public record Sample(List<Row> rows, double size) {
                 .orElse(0);
     }
 
-    /** The same for one column. */
-    public double valueBytes(int column) {
-        return rows.stream()
-                .limit(32)
-                .mapToInt(row -> RowCodec.encode(new Object[] {row.values[column]}).length)
-                .average()
-                .orElse(0);
-    }
-
     /** A filter that no sampled row passes may still pass a few, so then half of one row is let through. */
     public Sample where(Expression filter) {
         if (filter.equals(Expression.TRUE)) {
