@@ -34,7 +34,6 @@ None of these has a test that is expected to fail, but for D3, K49, K54 and a pa
 | K12 | Not reached. It has a test that is expected to fail |
 | K47, T7 | [Fixed for cores that have been measured](first-change-late-on-slow-cores.md). The rest, and T7's original input, are expected to fail |
 | K48 | [Tried](changes-that-fit-are-refused.md). Each way that we found would pass a budget |
-| S3-7 | [A needless stop under Group Replication](needless-stops-of-debezium-sources.md). Thought over, with no fix written |
 | O2-8, P2-5, R3-9 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, a small node refuses some long statements that it ran before, and [crowds on long rows wait for minutes](waiting-scans-kept-long-rows.md) |
 | T3, T4, T9, T12, and the six older probes that cannot run | Not reached. Nor has the promise check been taught the new kinds of request |
 
@@ -62,7 +61,7 @@ Nor is it one that a plain `revert` is refused after a migration of only sources
 | Of looking at the origin | S2-1 to S2-10. The tester saw each pass afterwards |
 | Of large transactions and catching up | L2-1 to L2-3, one of them a regression |
 | Of restores, vouches and the upgrade | D2-1 to D2-3, one of them a regression |
-| Of `8c36e1e0`: histories against all promises, sources and sinks, and rights and limits, for about an hour each | 21: H3-1 to H3-3, S3-1 to S3-8, R3-1 to R3-10. All are fixed but S3-7. Their leads gave R3-11 to R3-13 |
+| Of `8c36e1e0`: histories against all promises, sources and sinks, and rights and limits, for about an hour each | 21: H3-1 to H3-3, S3-1 to S3-8, R3-1 to R3-10. All are fixed. Their leads gave R3-11 to R3-13 |
 | Of the fixes of sources, packed values, planned stops and the planner | Three, one of them a regression. S3-5's first fix had missed its usual timing. All are fixed |
 | Of admission and holds | Five, four of them caused by the fixes. One fix was undone, one find is fixed in the simulation only, and three are open |
 | Of the lag window, relays and saved progress | [L3-1](grant-is-late-after-a-cut.md) and [L3-2](first-large-transaction-had-no-allowance.md), which are fixed |

@@ -36,7 +36,7 @@ import org.junit.jupiter.api.io.TempDir;
  * its form. Transaction {@code n} commits at LSN {@code 100 n}, and its changes lie before all commits, as those of a long one do.
  */
 class DebeziumOrderIT {
-    private static final int CASES = 56;
+    private static final int CASES = 58;
     private static final String LEFT_OUT = "__debezium_unavailable_value";
     private static final String ALTER_B = """
             {"source":{"snapshot":null},"databaseName":"public","ddl":"ALTER TABLE b %s",
@@ -711,6 +711,69 @@ class DebeziumOrderIT {
         boundary("END", third, "b", 1);
         awaitRows("a 1 old", "b 2 x", "b 3 x", "b 4 x");
         assertThat(rig.status("source").changes()).isEqualTo(6);
+    }
+
+    @Test
+    void aGroupsTransactionsLandOnceAndInOrderWhicheverMembersBlockTheyAreNumberedFrom() throws Exception {
+        useMySql();
+        origin.joinAGroup();
+        followAfterASnapshot();
+        // One backlog, with truncations on either side of a change of primary, in another partition than the rows.
+        rig.declare(Map.of());
+        List<String> log = List.of(
+                "1000001 k",
+                "19 b",
+                "2000001 b",
+                "2000002 t",
+                "20 a",
+                "1000002 t",
+                "1000003 a",
+                "21 a",
+                "22 b",
+                "1000004 b");
+        sendOfTheGroup(log, 0);
+        follow("a", "b");
+        awaitRows("a 21 x", "a 1000003 x", "b 1 old", "b 19 x", "b 22 x", "b 1000004 x", "b 2000001 x");
+
+        rig.declare(Map.of());
+        sendOfTheGroup(log.subList(0, 6), 0);
+        sendOfTheGroup(List.of("23 b"), log.size());
+        follow("a", "b");
+        awaitRows("a 21 x", "a 1000003 x", "b 1 old", "b 19 x", "b 22 x", "b 23 x", "b 1000004 x", "b 2000001 x");
+    }
+
+    @Test
+    void aLoneServersGtidsMayNotGoBackIntoAGap() throws Exception {
+        useMySql();
+        origin.haveGtids(5000);
+        followAfterASnapshot();
+        insertUnderGtid(5000);
+        awaitRows("a 1 old", "b 1 old", "b 5000 x");
+
+        send("b", 0, 20, """
+                {"op":"c","after":{"id":20,"v":"x"},"source":{"pos":1,"ts_ms":1},"transaction":{"id":"%s20","data_collection_order":1}}""".formatted(ScriptedOrigin.GTIDS));
+        boundary("END", ScriptedOrigin.GTIDS + 20, "b", 1);
+        rig.await("source", State.STOPPED, "gone back");
+    }
+
+    /** Each is a number, and the table into which it inserts that. {@code t} truncates a. They commit a second apart. */
+    private void sendOfTheGroup(List<String> transactions, int firstSecond) throws Exception {
+        int second = firstSecond;
+        for (String transaction : transactions) {
+            int number = Integer.parseInt(transaction.substring(0, transaction.length() - 2));
+            String table = transaction.substring(transaction.length() - 1);
+            String gtid = ScriptedOrigin.GROUP + ":" + number;
+            String source = "\"source\":{\"pos\":1,\"gtid\":\"%s\",\"ts_ms\":%d000}".formatted(gtid, ++second);
+            if (table.equals("t")) {
+                send("a", 1, null, "{\"op\":\"t\",\"before\":null,\"after\":null,%s}".formatted(source));
+                continue;
+            } else if (!table.equals("k")) {
+                send(table, 0, number, """
+                        {"op":"c","after":{"id":%d,"v":"x"},%s,"transaction":{"id":"%s","data_collection_order":1}}""".formatted(number, source, gtid));
+            }
+            produce(name + ".transaction", 0, null, """
+                    {"status":"END","id":"%s","ts_ms":%d000,"data_collections":[{"data_collection":"public.%s","event_count":1}]}""".formatted(gtid, second, table));
+        }
     }
 
     @Test

@@ -17,6 +17,7 @@ import java.util.stream.Collectors;
  */
 final class ScriptedOrigin implements AutoCloseable {
     static final String GTIDS = "3e11fa47-71ca-11e1-9e33-c80aa9429562:";
+    static final String GROUP = "aaaaaaaa-aaaa-aaaa-aaaa-aaaaaaaaaaaa";
 
     private static final List<String> TABLES = List.of("a", "b", "k");
 
@@ -55,6 +56,14 @@ final class ScriptedOrigin implements AutoCloseable {
     /** MySQL then has just the first so many of {@link #GTIDS}, and all places in its first file. */
     void haveGtids(int count) {
         mysql.execute("RESET BINARY LOGS AND GTIDS TO 2; SET GLOBAL gtid_purged = '%s1-%d'".formatted(GTIDS, count));
+    }
+
+    /** Makes {@link #GROUP} the name of MySQL's group, which is never started, and gives it three members' blocks. */
+    void joinAGroup() {
+        mysql.execute("""
+                INSTALL PLUGIN group_replication SONAME 'group_replication.so';
+                SET GLOBAL group_replication_group_name = '%1$s';
+                SET GLOBAL gtid_purged = '+%1$s:1-50:1000001-1000050:2000001-2000050'""".formatted(GROUP));
     }
 
     void empty() {

@@ -5,6 +5,7 @@ import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Lists the events of MySQL's binary log, without their rows. */
 public final class Binlog implements AutoCloseable {
@@ -39,6 +40,18 @@ public final class Binlog implements AutoCloseable {
     public LogEnd endOfLog() {
         try {
             return server.endOfLog();
+        } catch (SQLException e) {
+            throw OriginServer.haltFor(login, e);
+        }
+    }
+
+    /** The UUID of the server's Group Replication, if it has that. */
+    public Optional<String> group() {
+        try {
+            return server.query("SHOW GLOBAL VARIABLES LIKE 'group_replication_group_name'").stream()
+                    .flatMap(setting -> Stream.ofNullable(setting[1]))
+                    .filter(name -> !name.isEmpty())
+                    .findFirst();
         } catch (SQLException e) {
             throw OriginServer.haltFor(login, e);
         }

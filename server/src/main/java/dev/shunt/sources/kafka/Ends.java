@@ -9,6 +9,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.OffsetAndMetadata;
@@ -22,6 +23,8 @@ final class Ends {
     private static final long BROKERS_SKEW_MILLIS = 1_000;
 
     /**
+     * @param isOfAGroup whether MySQL's Group Replication has numbered it
+     * @param commits those that have been passed, and this one
      * @param counts by topic, how many changes it has
      * @param begunAgainMillis if it was begun more than once, when last. Only the changes that were sent since are counted
      * @param committedMillis by the origin's clock
@@ -29,12 +32,31 @@ final class Ends {
     record End(
             String transaction,
             LogPoint commit,
+            boolean isOfAGroup,
+            LogPoints commits,
             Map<String, Long> counts,
             Optional<Long> begunAgainMillis,
             Optional<Overlap> overlap,
             long offset,
             long committedMillis,
-            long sentMillis) {}
+            long sentMillis) {
+        /**
+         * Whether the change is of a later transaction. The numbers of two blocks do not tell, but a change of primary takes time.
+         * Only a truncation, which has no end of its own to wait for, is let through ahead of a lower number.
+         */
+        boolean isBefore(Change change, Change.Logged logged) {
+            LogPoint point = logged.point();
+            if (!isOfAGroup
+                    || !point.stream().equals(commit.stream())
+                    || Math.abs(point.number() - commit.number()) <= LogPoint.FAR) {
+                return point.isAfter(commit);
+            }
+            boolean isLater = change.writtenMillis() == committedMillis
+                    ? change.sentMillis() > sentMillis
+                    : change.writtenMillis() > committedMillis;
+            return isLater || (logged.order() > 0 && point.isAfter(commit));
+        }
+    }
 
     /** Of a transaction that was begun once, and that PostgreSQL's log has on both sides of the commit before it. */
     record Overlap(long begunMillis, long earlierCommit) {}
@@ -43,13 +65,18 @@ final class Ends {
 
     private final TopicLanes topic;
     private final String prefix;
+    private final Predicate<String> isAGroup;
     private final Documents documents = new Documents();
     private final SequencedMap<String, Begun> begun = new LinkedHashMap<>();
     private LogPoints commits;
     private LogPoints uncounted;
     private Optional<End> next = Optional.empty();
+    /** Whether a gap before the next end has turned out to be one of expired ends. */
+    private boolean lacksEnds;
 
-    Ends(TopicLanes topic, String prefix, LogPoints commits, LogPoints uncounted) {
+    /** {@code isAGroup} tells whether a stream is that of MySQL's Group Replication. */
+    Ends(TopicLanes topic, String prefix, Predicate<String> isAGroup, LogPoints commits, LogPoints uncounted) {
+        this.isAGroup = isAGroup;
         this.topic = topic;
         this.prefix = prefix;
         this.commits = commits;
@@ -106,8 +133,15 @@ final class Ends {
         return next.filter(end -> end.sentMillis < millis);
     }
 
+    /** For a change that is taken with the next end, though it is of another transaction. */
+    void noteEarlier(Change.Logged change) {
+        lacksEnds |= change.order() > 0
+                && next.filter(end -> end.commits.hasGapAt(change.point())).isPresent();
+    }
+
     void pass(boolean wasCounted) {
-        commits = commits.upTo(next.orElseThrow().commit);
+        commits = next.orElseThrow().commits.keepingGaps(_ -> !lacksEnds);
+        lacksEnds = false;
         uncounted = wasCounted ? uncounted : commits;
         next = Optional.empty();
         begun.clear();
@@ -159,6 +193,8 @@ final class Ends {
             return Optional.of(new End(
                     transaction,
                     commit,
+                    isAGroup.test(commit.stream()),
+                    commits.upTo(commit).keepingGaps(gap -> isAGroup.test(gap.stream())),
                     countsIn(boundary),
                     beginning.flatMap(Begun::againMillis),
                     beginning.flatMap(Begun::overlap),

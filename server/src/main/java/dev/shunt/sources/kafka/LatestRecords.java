@@ -17,8 +17,11 @@ final class LatestRecords implements AutoCloseable {
         EARLIER
     }
 
-    /** @param log null unless it is a change from the origin's log */
-    private record Place(long partition, String log, long commit, long change, long sentMillis) {
+    /**
+     * @param log null unless it is a change from the origin's log
+     * @param writtenMillis 0 unless it has a GTID
+     */
+    private record Place(long partition, String log, long commit, long change, long sentMillis, long writtenMillis) {
         private static final Comparator<Place> IN_THE_LOG = Comparator.comparingLong(Place::commit)
                 .thenComparingLong(Place::change)
                 .thenComparingLong(Place::sentMillis);
@@ -26,27 +29,45 @@ final class LatestRecords implements AutoCloseable {
         static Place of(Change change) {
             int partition = change.record().partition();
             if (!(change.kind() instanceof Change.Logged logged)) {
-                return new Place(partition, null, 0, 0, change.sentMillis());
+                return new Place(partition, null, 0, 0, change.sentMillis(), 0);
             }
             // A row's lock puts its changes in the order of their own LSNs.
             long commit = change.source().has("lsn") ? 0 : logged.point().number();
-            return new Place(partition, logged.point().stream(), commit, logged.place(), change.sentMillis());
+            return new Place(
+                    partition,
+                    logged.point().stream(),
+                    commit,
+                    logged.place(),
+                    change.sentMillis(),
+                    change.source().hasNonNull("gtid") ? change.writtenMillis() : 0);
         }
 
         static Place decode(byte[] bytes) {
             Object[] parts = RowCodec.decode(bytes);
-            return new Place((Long) parts[0], (String) parts[1], (Long) parts[2], (Long) parts[3], (Long) parts[4]);
+            return new Place(
+                    (Long) parts[0], (String) parts[1], (Long) parts[2], (Long) parts[3], (Long) parts[4], (Long)
+                            parts[5]);
         }
 
         byte[] encode() {
-            return RowCodec.encode(new Object[] {partition, log, commit, change, sentMillis});
+            return RowCodec.encode(new Object[] {partition, log, commit, change, sentMillis, writtenMillis});
+        }
+
+        /** See {@link LogPoints}. */
+        private boolean isFromAnotherBlockAfter(Place other) {
+            return other.commit - commit > LogPoint.FAR
+                    && writtenMillis > other.writtenMillis
+                    && sentMillis > other.sentMillis;
         }
 
         Rank against(Place other) {
             if (partition == other.partition) {
                 return Rank.NEXT;
             }
-            int order = log != null && log.equals(other.log)
+            int order = log != null
+                            && log.equals(other.log)
+                            && !isFromAnotherBlockAfter(other)
+                            && !other.isFromAnotherBlockAfter(this)
                     ? IN_THE_LOG.compare(this, other)
                     : Long.compare(sentMillis, other.sentMillis);
             return order < 0 ? Rank.EARLIER : Rank.LATER;

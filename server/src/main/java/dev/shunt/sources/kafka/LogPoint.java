@@ -7,6 +7,9 @@ import java.util.regex.Pattern;
 
 /** A place in the origin's order of commits. Only those of one stream can be compared: MySQL's GTIDs have one for each server. */
 record LogPoint(String stream, long number) {
+    /** Two GTIDs of a group that differ by more may be of two members' blocks, which hold a million unless that is changed. */
+    static final long FAR = 1_000;
+
     private static final Pattern BINLOG = Pattern.compile("file=(.*)\\.(\\d{1,7}),pos=(\\d{1,12})");
     private static final Pattern MARIADB = Pattern.compile("(\\d+)-\\d+-(\\d{1,18})");
     private static final Pattern NUMBERED = Pattern.compile("(.+):(\\d{1,18})");

@@ -120,14 +120,14 @@ final class NewValues implements UnfilledRows, AutoCloseable {
         } else if (change.kind() instanceof Change.Logged logged) {
             Repeats seen = repeats.computeIfAbsent(
                     change.record().partition(), _ -> new Repeats(Repeats.Mark.NONE, !target.hasRowId()));
-            if (seen.isOne(change, logged)) {
+            if (seen.isOneThatHasLanded(change, logged)) {
                 if (isCompacted) {
                     // Its first copy may be gone.
                     doubt(change);
                 }
                 return false;
             }
-            seen.add(change, logged);
+            seen.add(change, logged, _ -> true);
         }
         return true;
     }

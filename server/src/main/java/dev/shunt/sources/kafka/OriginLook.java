@@ -43,6 +43,7 @@ final class OriginLook implements AutoCloseable {
     /** By topic. It is shared with the thread of {@link #rounds}. */
     private Map<String, Place> comparedUpTo = new ConcurrentHashMap<>();
 
+    private Optional<String> group = Optional.empty();
     private Optional<BinlogWatch> binlog = Optional.empty();
     private Optional<LostCommits> lostCommits = Optional.empty();
     private Optional<StampWatch> stamps = Optional.empty();
@@ -71,6 +72,7 @@ final class OriginLook implements AutoCloseable {
                 var log = new Binlog(known.login());
                 binlog = Optional.of(new BinlogWatch(log, connector, tables, start.binlog.filter(_ -> !isReadAgain)));
                 lostCommits = Optional.of(new LostCommits(log, binlog.orElseThrow(), start.binlog));
+                group = log.group();
                 requireAtOrigin(landed);
             }
         });
@@ -79,6 +81,11 @@ final class OriginLook implements AutoCloseable {
     /** For transactions that have landed, or are about to. */
     void requireAtOrigin(StreamProgress transactions) {
         lostCommits.ifPresent(lost -> lost.requireNoneIn(transactions));
+    }
+
+    /** Whether GTIDs of this UUID are those of the origin's Group Replication. */
+    boolean isAGroup(String uuid) {
+        return group.filter(uuid::equalsIgnoreCase).isPresent();
     }
 
     Optional<BinlogWatch> binlog() {

@@ -104,10 +104,10 @@ final class OriginReader {
             add(spec, target, position.filter(_ -> origin.isPresent()), holes);
         });
         ahead = origin.filter(_ -> tables.stream().anyMatch(OriginTable::isReadAgain));
+        look = new OriginLook(spec, sink, connector, tables);
         ends = openEnds(origin);
         resumes = new Resumes(origin.flatMap(Offsets.Origin::pause), notifications.restarts());
         Optional<SchemaWatch.Watched> watched = origin.flatMap(Offsets.Origin::schema);
-        look = new OriginLook(spec, sink, connector, tables);
         proof = new Proof(look, tables, this::work, this::reportIfDue);
 
         schema = isPostgres
@@ -171,6 +171,7 @@ final class OriginReader {
             return new Ends(
                     new TopicLanes(origin.get().transactions()),
                     prefix,
+                    look::isAGroup,
                     origin.get().commits(),
                     origin.get().uncounted());
         }
@@ -178,6 +179,7 @@ final class OriginReader {
         return new Ends(
                 new TopicLanes(Offsets.Topic.unread(transactionTopic(), id), Long.MAX_VALUE),
                 prefix,
+                look::isAGroup,
                 LogPoints.NONE,
                 LogPoints.NONE);
     }

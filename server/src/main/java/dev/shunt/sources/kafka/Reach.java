@@ -26,6 +26,6 @@ record Reach(LogPoints commits, Optional<BinlogWatch.Mark> binlog) implements St
                 .toList();
         // Places from before GTIDs were turned on mean nothing after a failover.
         boolean hasGtids = !landed.stream().allMatch(LogPoint::isInAFile);
-        return !landed.stream().filter(point -> !hasGtids || !point.isInAFile()).allMatch(logged::covers);
+        return !landed.stream().filter(point -> !hasGtids || !point.isInAFile()).allMatch(logged::reaches);
     }
 }

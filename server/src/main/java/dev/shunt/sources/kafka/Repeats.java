@@ -4,6 +4,7 @@ import java.nio.ByteBuffer;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Tells which changes of one partition have been sent before. A connector that starts again goes back to its last saved offset and
@@ -35,21 +36,35 @@ final class Repeats {
         return mark;
     }
 
-    boolean isOne(Change change, Change.Logged logged) {
+    /** A partition leaps over the transactions of all others, so its gap counts only where {@code commits} have one too. */
+    boolean isOne(Change change, Change.Logged logged, LogPoints commits) {
         if (!logged.transaction().equals(mark.transaction)) {
-            return mark.points.covers(logged.point());
+            LogPoint point = logged.point();
+            return commits.hasGapAt(point) ? mark.points.covers(point) : mark.points.reaches(point);
         }
         return logged.place() == mark.place
                 ? atMark.isEmpty() || atMark.contains(identity(change, logged))
                 : logged.place() < mark.place;
     }
 
-    void add(Change change, Change.Logged logged) {
+    /**
+     * The same for a reader that has no ends, and reads only what has landed. A GTID that went down there was of another block, and
+     * a true repeat has the time of its first copy.
+     */
+    boolean isOneThatHasLanded(Change change, Change.Logged logged) {
+        boolean isOfAnotherBlock = change.source().hasNonNull("gtid")
+                && !logged.transaction().equals(mark.transaction)
+                && change.writtenMillis() > mark.writtenMillis;
+        return !isOfAnotherBlock && isOne(change, logged, LogPoints.NONE);
+    }
+
+    /** @param mayFill whether a gap that it has left may yet get changes */
+    void add(Change change, Change.Logged logged, Predicate<LogPoints.Gap> mayFill) {
         boolean isSame = logged.transaction().equals(mark.transaction);
         if (!isSame || logged.place() != mark.place) {
             atMark.clear();
             mark = new Mark(
-                    isSame ? mark.points : mark.points.upTo(logged.point()),
+                    isSame ? mark.points : mark.points.upTo(logged.point()).keepingGaps(mayFill),
                     logged.transaction(),
                     logged.place(),
                     Math.max(mark.writtenMillis, change.writtenMillis()));

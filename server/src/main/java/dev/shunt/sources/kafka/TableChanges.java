@@ -160,7 +160,7 @@ final class TableChanges {
                     return false;
                 } else if (next.isPresent()
                         && isUpTo(next.get(), stream.head().orElseThrow(), end, ends.commits(), isDue)
-                        && (earliest == null || IN_THE_LOG.compare(next.get(), earliest) < 0)) {
+                        && (earliest == null || comesFirst(next.get(), earliest, end))) {
                     first = stream;
                     earliest = next.get();
                 }
@@ -169,17 +169,26 @@ final class TableChanges {
                 return true;
             }
             Change change = first.head().orElseThrow();
-            first.repeats.add(change, earliest);
+            first.repeats.add(change, earliest, end.map(Ends.End::commits).orElseGet(ends::commits)::hasGapIn);
             if (isOf(earliest, end)) {
                 taken++;
                 firstTaken = firstTaken.isPresent() ? firstTaken : Optional.of(change);
                 halfMoved += RowWriter.leavesKey(change.record()) ? 1 : RowWriter.changesKey(change.record()) ? -1 : 0;
                 reliesOnOrder |= first.repeats.reliesOnOrder(change);
                 count(first, change, earliest, end.orElseThrow(), true);
+            } else {
+                ends.noteEarlier(earliest);
             }
             taker.accept(change);
             first.advance();
         }
+    }
+
+    /** Of two changes up to this end. In a group, an earlier transaction may have the higher number. */
+    private static boolean comesFirst(Change.Logged one, Change.Logged other, Optional<Ends.End> end) {
+        return end.filter(Ends.End::isOfAGroup).isPresent() && isOf(one, end) != isOf(other, end)
+                ? isOf(other, end)
+                : IN_THE_LOG.compare(one, other) < 0;
     }
 
     /**
@@ -200,16 +209,16 @@ final class TableChanges {
 
     /** True once the repeats are over. */
     private boolean countAhead(Stream stream, Change change, Ends.End end) {
-        if (change.kind() instanceof Change.Logged logged && change.isOf(end) && stream.repeats.isOne(change, logged)) {
+        if (change.kind() instanceof Change.Logged logged
+                && change.isOf(end)
+                && stream.repeats.isOne(change, logged, end.commits())) {
             count(stream, change, logged, end, false);
         }
         return isBeyond(change, end);
     }
 
     private static boolean isBeyond(Change change, Ends.End end) {
-        return change.kind() instanceof Change.Logged logged
-                && !change.isOf(end)
-                && logged.point().isAfter(end.commit());
+        return change.kind() instanceof Change.Logged logged && !change.isOf(end) && end.isBefore(change, logged);
     }
 
     /** How many of this transaction's changes are yet to come. */
@@ -301,7 +310,7 @@ final class TableChanges {
     }
 
     private boolean isRepeat(Stream stream, Change change, Change.Logged logged, Optional<Ends.End> end, Ends ends) {
-        if (stream.repeats.isOne(change, logged)) {
+        if (stream.repeats.isOne(change, logged, ends.commits())) {
             return true;
         } else if (streams.size() == 1) {
             return false;
@@ -324,8 +333,9 @@ final class TableChanges {
     private void count(Stream stream, Change change, Change.Logged logged, Ends.End end, boolean isNew) {
         if (end.begunAgainMillis().isEmpty()) {
             counted += isNew ? 1 : 0;
-        } else if (change.sentMillis() >= end.begunAgainMillis().get() && !stream.recounted.isOne(change, logged)) {
-            stream.recounted.add(change, logged);
+        } else if (change.sentMillis() >= end.begunAgainMillis().get()
+                && !stream.recounted.isOne(change, logged, end.commits())) {
+            stream.recounted.add(change, logged, end.commits()::hasGapIn);
             counted++;
         }
     }
@@ -340,8 +350,7 @@ final class TableChanges {
                 && change.operation().equals("t")
                 && !change.source().has("lsn");
         return (passed.covers(logged.point())
-                        || end.map(last -> !logged.point().isAfter(last.commit()))
-                                .orElse(isAlone))
+                        || end.map(last -> !last.isBefore(change, logged)).orElse(isAlone))
                 && isDue.test(change);
     }
 
