@@ -24,7 +24,7 @@ Under writes most suspects are innocent, so nothing rests on this step. Suspects
 4. Read their rows here. A key that is still watched had no change between the two readings, so its rows must be equal, unless its last change was rejected.
 
 Both servers log a commit before queries see it, for long if a synchronous standby is away. So steps 2 to 4 are repeated for the key that is to stop the source, under the same watch.
-In PostgreSQL a transaction lands only after a heartbeat's query has seen it, so the second reading sees it too. In MySQL the second reading takes a shared lock, and so waits for the writer.
+In PostgreSQL a transaction lands only after a heartbeat's query has seen it, so the second reading sees it too. In MySQL it is preceded by one of uncommitted rows. A shared lock [timed out beside slow writers](bugs/comparison-missed-rows.md).
 A server whose log lacks a transaction that has landed, such as a replica or a deposed primary, proves nothing.
 
 A table without a key takes only insertions. So it is compared as a multiset: here before ⊆ origin ⊆ here once the stream has caught up.

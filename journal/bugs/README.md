@@ -47,7 +47,7 @@ Nor is it one that a plain `revert` is refused after a migration of only sources
 - An `apply` without limits estimated 2.3M rows where 9.6M were due, filled the disk, and stopped writes for 26 s.
 - Under hot rows and repeated `COPY`s of 150,000 rows, on overloaded cores, two migrations stayed at 99% for 150 s. Six later ones beside such writes, on two cores, took 4 to 14 s. A `DELETE` outside a load once waited 9.5 s.
 - A keyless table is compared in one transaction, of 5 s for 150,000 rows.
-  A quiet MySQL source without heartbeats once said `fresh`, which is right for 10 s after a transaction. The comparison stops at a `NUMERIC` NaN in a `TEXT`, MySQL's year 0, and huge numbers in its JSON; those stops may be needless.
+  A quiet MySQL source without heartbeats once said `fresh`, which is right for 10 s after a transaction. The comparison rightly stops at MySQL's `YEAR` 0000, which Debezium sends as another number. A date in the year 0 was not tried.
 - A repeated group of a pattern keeps stale captures. `a{01}` matches nothing. A sum of only `-0` is `0`. `to_timestamp` ignores `TZM` without `TZH`. A CSV's last value `\.`, with no newline, ends the data.
 - A conversion may mishandle a linked `log` or `shards`. A stray `import/` folder may hide a node's data. The scrub does not read the log. A source's lag goes by one node's clock.
 
@@ -227,6 +227,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Under an Arabic or Persian locale, a restart lost the cluster (N-O5), and the C locale garbled names (U8)](digits-of-the-locale.md)
 - [Updates of a hot row failed each other beside a `COPY` into another table (A3)](hot-row-beside-a-load.md)
 - [Users were changed, and let in, by what a node remembered (S2, A8)](stale-users.md)
+- [The comparison never found some rows that had changed behind the log (C2)](comparison-missed-rows.md)
 - [`--base` passed over a seed that was edited behind a link](base-shared-a-seed.md)
 - [`ON CONFLICT` overwrote and dropped rows of a table without a key (S6)](row-ids-came-too-late.md)
 - [`apply` hung in silence when the planner threw (V4)](planner-failure-hung-apply.md)

@@ -40,5 +40,5 @@ A key of a `SET`, or of an `ENUM` with a quote or a rare letter, is ordered by i
 
 ## Over 500 rejected rows
 Only 500 stale keys are kept. Beyond that every row counted as rejected, so the comparison excused all. Now it excuses just those that are still unreadable at the origin, and stops at any other difference.
-Without a key, rows that only Shunt has are still excused, as deletions are rejected there, and each excuses one that it lacks.
+A table without a key [counts its rejects](comparison-missed-rows.md).
 The cost is a stop for a row that really was rejected but could be read now, as after an update that left out a large value. `ComparedRowsTest.soManyExcuseOnlyTheRowsThatWouldStillBeRejected` shows it.

@@ -1,12 +1,16 @@
 package dev.shunt.sources;
 
+import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Postgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -37,6 +41,7 @@ class DebeziumMySqlIT {
             "skipped",
             "ordinary",
             "rounded",
+            "locked",
             "configured");
 
     @TempDir
@@ -71,13 +76,14 @@ class DebeziumMySqlIT {
         mysql.execute("CREATE DATABASE public");
         String graph = forEachTable("CREATE TABLE %s (id INT PRIMARY KEY, v INT);")
                 + "CREATE TABLE dated (id INT PRIMARY KEY, v INT, due DATE NOT NULL);"
-                + "CREATE TABLE undated (id INT PRIMARY KEY, due DATE); CREATE TABLE keyless (id INT, v INT);";
+                + "CREATE TABLE undated (id INT PRIMARY KEY, due DATE); CREATE TABLE keyless (id INT, v INT);"
+                + "CREATE TABLE rejecting (id INT, v INT); CREATE TABLE busy (id INT, v INT);";
         there(
                 graph + forEachTable("INSERT INTO %s VALUES (1, 1);")
                         + "INSERT INTO dated VALUES (1, 1, '1970-01-01'); ALTER TABLE rounded MODIFY v FLOAT; UPDATE rounded SET v = 1234567");
         there("""
                 SET sql_mode = ''; INSERT INTO undated VALUES (1, '0000-00-00'); INSERT INTO keyless VALUES (1, 1);
-                ALTER TABLE keyless MODIFY v BIGINT;
+                ALTER TABLE keyless MODIFY v BIGINT; ALTER TABLE rejecting MODIFY v BIGINT; INSERT INTO busy VALUES (1, 1);
                 CREATE TABLE typed (bytes BINARY(2), name VARCHAR(9) CHARSET latin1, at TIMESTAMP(3), n INT(5) ZEROFILL,
                     price DECIMAL(9, 3), size ENUM('s', 'l'), opens TIME(2), born YEAR, ratio DOUBLE, doc JSON, flag BIT(1), share FLOAT,
                     PRIMARY KEY (size, bytes, name, at));
@@ -217,6 +223,32 @@ class DebeziumMySqlIT {
         there(
                 "INSERT INTO keyless VALUES (1, 1), (2, 9999999999); SET sql_log_bin = 0; INSERT INTO keyless VALUES (1, 1)");
         rig.await("keyless", State.STOPPED, "keyless has 0 rows that are not at the origin, and lacks 2 that are");
+    }
+
+    @Test
+    void aRejectedChangeThereExcusesOnlyWhatItCanHaveCaused() {
+        rig.declare(Map.of("rejecting", connect.source(connector, mysql.login(), Optional.of("rejects"), "rejecting")));
+        there("""
+                INSERT INTO rejecting VALUES (1, 1), (2, 2), (3, 3); UPDATE rejecting SET v = 0 WHERE id = 2; DELETE FROM rejecting WHERE id = 3;
+                INSERT INTO rejecting WITH RECURSIVE s (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 600) SELECT 9, 9999999999 FROM s""");
+        eventually(() -> assertThat(rig.status("rejecting").rejected()).isEqualTo(602));
+
+        there("SET sql_log_bin = 0; DELETE FROM rejecting WHERE id = 1");
+        rig.await(
+                "rejecting", State.STOPPED, "rejecting has 3 rows that are not at the origin, and lacks 601 that are");
+    }
+
+    @Test
+    void anOpenTransactionHidesNoDifference() throws SQLException {
+        for (String table : List.of("busy", "locked")) {
+            follow(table);
+            try (Connection writer = mysql.connect()) {
+                Postgres.execute(writer, """
+                        SET sql_log_bin = 0; UPDATE public.%1$s SET v = 2;
+                        BEGIN; INSERT INTO public.%1$s VALUES (2, 2); UPDATE public.%1$s SET v = 3""".formatted(table));
+                rig.await(table, State.STOPPED, "at the origin");
+            }
+        }
     }
 
     @Test

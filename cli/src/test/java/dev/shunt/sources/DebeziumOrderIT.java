@@ -718,28 +718,28 @@ class DebeziumOrderIT {
         useMySql();
         origin.joinAGroup();
         followAfterASnapshot();
-        // One backlog, with truncations on either side of a change of primary, in another partition than the rows.
+        // One backlog, with truncations on either side of a change of primary.
         rig.declare(Map.of());
         List<String> log = List.of(
                 "1000001 k",
-                "19 b",
+                "19 a",
                 "2000001 b",
                 "2000002 t",
-                "20 a",
+                "20 b",
                 "1000002 t",
-                "1000003 a",
-                "21 a",
-                "22 b",
-                "1000004 b");
+                "1000003 b",
+                "21 b",
+                "22 a",
+                "1000004 a");
         sendOfTheGroup(log, 0);
         follow("a", "b");
-        awaitRows("a 21 x", "a 1000003 x", "b 1 old", "b 19 x", "b 22 x", "b 1000004 x", "b 2000001 x");
+        awaitRows("a 1 old", "a 19 x", "a 22 x", "a 1000004 x", "b 21 x", "b 1000003 x");
 
         rig.declare(Map.of());
         sendOfTheGroup(log.subList(0, 6), 0);
         sendOfTheGroup(List.of("23 b"), log.size());
         follow("a", "b");
-        awaitRows("a 21 x", "a 1000003 x", "b 1 old", "b 19 x", "b 22 x", "b 23 x", "b 1000004 x", "b 2000001 x");
+        awaitRows("a 1 old", "a 19 x", "a 22 x", "a 1000004 x", "b 21 x", "b 23 x", "b 1000003 x");
     }
 
     @Test
@@ -756,7 +756,7 @@ class DebeziumOrderIT {
         rig.await("source", State.STOPPED, "gone back");
     }
 
-    /** Each is a number, and the table into which it inserts that. {@code t} truncates a. They commit a second apart. */
+    /** Each is a number, and the table into which it inserts that. {@code t} truncates b. They commit a second apart. */
     private void sendOfTheGroup(List<String> transactions, int firstSecond) throws Exception {
         int second = firstSecond;
         for (String transaction : transactions) {
@@ -765,7 +765,7 @@ class DebeziumOrderIT {
             String gtid = ScriptedOrigin.GROUP + ":" + number;
             String source = "\"source\":{\"pos\":1,\"gtid\":\"%s\",\"ts_ms\":%d000}".formatted(gtid, ++second);
             if (table.equals("t")) {
-                send("a", 1, null, "{\"op\":\"t\",\"before\":null,\"after\":null,%s}".formatted(source));
+                send("b", 0, null, "{\"op\":\"t\",%s}".formatted(source));
                 continue;
             } else if (!table.equals("k")) {
                 send(table, 0, number, """

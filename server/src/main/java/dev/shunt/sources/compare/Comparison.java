@@ -6,12 +6,14 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /** Compares committed rows with their origin's, round after round on a thread of its own, until it is closed or finds a reason to halt. */
 public final class Comparison implements AutoCloseable {
     private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(500);
+    private static final int UNFINISHED_ROUNDS_WORTH_TELLING = 3;
     private static final int POLLS_WORTH_TELLING = 20;
 
     private final OriginTables tables;
@@ -21,6 +23,7 @@ public final class Comparison implements AutoCloseable {
 
     private volatile Optional<RuntimeException> end = Optional.empty();
     private volatile String obstacle = "";
+    private volatile String unfinished = "";
     private volatile boolean hasComparedAll;
 
     /** @param restPerWork it rests so many times as long as it has worked */
@@ -36,7 +39,7 @@ public final class Comparison implements AutoCloseable {
         if (end.isPresent()) {
             throw end.get();
         }
-        return obstacle;
+        return obstacle.isEmpty() ? unfinished : obstacle;
     }
 
     /** Whether each table has been found equal. */
@@ -56,11 +59,22 @@ public final class Comparison implements AutoCloseable {
             var order = new ArrayList<>(tables.all());
             // Or frequent restarts would keep the last tables from ever having their turn.
             Collections.shuffle(order);
+            var unfinishedRounds = new TreeMap<String, Integer>();
             while (true) {
                 boolean areAllEqual = tables.areAtTheirBeginnings();
                 for (OriginTables.Table table : order) {
-                    areAllEqual &= compare(table, waits);
+                    boolean isEqual = compare(table, waits);
+                    unfinishedRounds.merge(
+                            table.rows().target().name(), isEqual ? 0 : 1, (before, _) -> isEqual ? 0 : before + 1);
+                    areAllEqual &= isEqual;
                 }
+                unfinished = unfinishedRounds.entrySet().stream()
+                        .filter(table -> table.getValue() >= UNFINISHED_ROUNDS_WORTH_TELLING)
+                        .findFirst()
+                        .map(table ->
+                                "; the last %d comparisons of %s with its origin could not finish, as when it is locked there"
+                                        .formatted(table.getValue(), table.getKey()))
+                        .orElse("");
                 hasComparedAll = hasComparedAll || areAllEqual;
                 pace.rest();
                 if (!areAllEqual && waits.isOriginBehind()) {

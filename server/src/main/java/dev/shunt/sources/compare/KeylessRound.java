@@ -2,13 +2,14 @@ package dev.shunt.sources.compare;
 
 import dev.shunt.database.ScratchMap;
 import dev.shunt.sources.sink.KeyWatch;
+import dev.shunt.sources.sink.StaleRows;
 import dev.shunt.sources.sink.TableRows;
 import java.nio.ByteBuffer;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
 
 /**
  * Compares a table without a key with its origin's, once. It takes only insertions. So the origin must have each row at least as often
@@ -20,6 +21,7 @@ final class KeylessRound {
 
     private enum Reading {
         HERE_BEFORE,
+        THERE_UNCOMMITTED,
         THERE,
         HERE_AFTER
     }
@@ -35,39 +37,43 @@ final class KeylessRound {
     }
 
     Verdict run() throws SQLException, InterruptedException {
-        if (difference(false).isEmpty()) {
+        if (difference(List.of(Sight.COMMITTED)).isEmpty()) {
             return new Verdict.Equal();
         } else if (waits.isOriginBehind()) {
             return new Verdict.OriginBehind();
         }
-        return difference(true).<Verdict>map(Verdict.Different::new).orElseGet(Verdict.Equal::new);
+        return difference(origin.sights()).<Verdict>map(Verdict.Different::new).orElseGet(Verdict.Equal::new);
     }
 
-    private Optional<String> difference(boolean seesAllThatIsLogged) throws SQLException, InterruptedException {
+    private Optional<String> difference(List<Sight> sights) throws SQLException, InterruptedException {
         try (KeyWatch watch = here.watch(List.of(NO_KEY));
                 ScratchMap counts = here.scratchMap()) {
             here.forEach(row -> count(counts, origin.digestOf(row), Reading.HERE_BEFORE));
-            origin.forEachDigest(seesAllThatIsLogged, digest -> count(counts, digest, Reading.THERE));
-            long extra = excess(counts, Reading.HERE_BEFORE, Reading.THERE);
+            for (Sight sight : sights) {
+                Reading reading = sight == Sight.COMMITTED ? Reading.THERE : Reading.THERE_UNCOMMITTED;
+                origin.forEachDigest(sight, digest -> count(counts, digest, reading));
+            }
+            long extra = excess(counts, Reading.HERE_BEFORE, Reading.THERE, Reading.THERE_UNCOMMITTED);
             if (extra + excess(counts, Reading.THERE, Reading.HERE_BEFORE) == 0) {
                 return Optional.empty();
             }
             waits.awaitStream();
             here.forEach(row -> count(counts, origin.digestOf(row), Reading.HERE_AFTER));
             long lacking = excess(counts, Reading.THERE, Reading.HERE_AFTER);
-            int table = here.target().id();
-            // A rejected update leaves one row of each sort, and a rejected insertion an unreadable one there.
-            long excused = here.stale().isFull(table)
-                    ? extra + entryOf(counts, OriginRows.UNREADABLE).getLong(offsetOf(Reading.THERE))
-                    : here.stale().keys().getOrDefault(table, Set.of()).size();
+            // If the rejects were not counted, any extra row may be that of a rejected update or deletion.
+            StaleRows.Excuses excused = here.stale()
+                    .excusesOf(here.target().id())
+                    .orElseGet(() -> new StaleRows.Excuses(
+                            extra,
+                            extra + entryOf(counts, OriginRows.UNREADABLE).getLong(offsetOf(Reading.THERE))));
             return Optional.of("%s has %d rows that are not at the origin, and lacks %d that are"
                             .formatted(here.target().name(), extra, lacking))
-                    .filter(_ -> Math.max(extra, lacking) > excused && watch.isUntouched(NO_KEY));
+                    .filter(_ -> (extra > excused.extra() || lacking > excused.lacking()) && watch.isUntouched(NO_KEY));
         }
     }
 
     private static ByteBuffer entryOf(ScratchMap counts, ByteBuffer digest) {
-        ByteBuffer entry = ByteBuffer.allocate(3 * Long.BYTES);
+        ByteBuffer entry = ByteBuffer.allocate(Reading.values().length * Long.BYTES);
         Optional.ofNullable(counts.get(digest.array())).ifPresent(entry::put);
         return entry;
     }
@@ -80,12 +86,16 @@ final class KeylessRound {
                         .array());
     }
 
-    /** How many rows the one has that the other lacks. */
-    private static long excess(ScratchMap counts, Reading one, Reading other) {
+    /** How many rows the one has that each of the others lacks. */
+    private static long excess(ScratchMap counts, Reading one, Reading... others) {
         var sum = new AtomicLong();
         counts.forEach((_, bytes) -> {
             ByteBuffer entry = ByteBuffer.wrap(bytes);
-            sum.addAndGet(Math.max(0, entry.getLong(offsetOf(one)) - entry.getLong(offsetOf(other))));
+            long most = Stream.of(others)
+                    .mapToLong(other -> entry.getLong(offsetOf(other)))
+                    .max()
+                    .orElse(0);
+            sum.addAndGet(Math.max(0, entry.getLong(offsetOf(one)) - most));
         });
         return sum.get();
     }
@@ -95,6 +105,7 @@ final class KeylessRound {
             case HERE_BEFORE -> 0;
             case THERE -> Long.BYTES;
             case HERE_AFTER -> 2 * Long.BYTES;
+            case THERE_UNCOMMITTED -> 3 * Long.BYTES;
         };
     }
 }

@@ -1,6 +1,10 @@
 package dev.shunt.sources.compare;
 
+import com.fasterxml.jackson.core.JsonFactory;
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunt.admin.Json;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Real;
@@ -12,6 +16,7 @@ import java.math.RoundingMode;
 import java.util.Base64;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
@@ -22,8 +27,15 @@ final class Likeness {
     private static final Pattern IDLE_FRACTION = Pattern.compile("(:\\d\\d(?:\\.\\d*[1-9])?)\\.?0*$");
     private static final Pattern QUOTED = Pattern.compile("\"([^\"]+)\"");
 
-    /** No printer of doubles gives more. */
-    private static final int DIGITS_OF_A_DOUBLE = 18;
+    /** The log has all digits of a double, and the smallest takes 1,076. */
+    private static final ObjectMapper DOCUMENTS = new ObjectMapper(JsonFactory.builder()
+            .streamReadConstraints(
+                    StreamReadConstraints.builder().maxNumberLength(1_100).build())
+            .build());
+
+    /** Debezium's names for the decimals that are no numbers, and PostgreSQL's. */
+    private static final Map<String, String> SPECIAL_DECIMALS =
+            Map.of("NAN", "NaN", "POSITIVE_INFINITY", "Infinity", "NEGATIVE_INFINITY", "-Infinity");
 
     /** Debezium may send 1.50 as 1.5, and -0 as 0. */
     static final Likeness EQUAL = new Likeness(Likeness::ofNumber);
@@ -55,7 +67,9 @@ final class Likeness {
 
     /** For a column that keeps its sender's spelling of a value of this type, as a text keeps {@code 12:00} or {@code 12:00:00}. */
     static Likeness as(Type.Kind kind) {
-        return ofText(text -> ValueText.format(ofNumber(ValueText.parseIntoUtc(text, Type.of(kind)))));
+        return ofText(text -> kind == Type.Kind.NUMERIC && SPECIAL_DECIMALS.containsKey(text)
+                ? SPECIAL_DECIMALS.get(text)
+                : ValueText.format(ofNumber(ValueText.parseIntoUtc(text, Type.of(kind)))));
     }
 
     /** For MySQL's {@code DOUBLE(9, 2)}, of which a query gives 1.14 and the log 1.1400000000000001. */
@@ -86,7 +100,13 @@ final class Likeness {
     }
 
     private static Likeness ofDocument(Function<JsonNode, Object> usualForm) {
-        return ofText(text -> Json.write(usualForm.apply(Json.read(text, JsonNode.class))));
+        return ofText(text -> {
+            try {
+                return Json.write(usualForm.apply(DOCUMENTS.readTree(text)));
+            } catch (JsonProcessingException notJson) {
+                return text;
+            }
+        });
     }
 
     private static Object ofNumber(Object value) {
@@ -105,12 +125,19 @@ final class Likeness {
             return sorted;
         } else if (node.isArray()) {
             return node.valueStream().map(Likeness::ofNode).toList();
-        } else if (node.isIntegralNumber()
-                && node.decimalValue().stripTrailingZeros().precision() > DIGITS_OF_A_DOUBLE) {
+        } else if (node.isIntegralNumber() && !spellsADouble(node.decimalValue())) {
             return node;
         } else if (node.isNumber()) {
             return node.doubleValue() + 0.0;
         }
         return node.isTextual() ? IDLE_FRACTION.matcher(node.textValue()).replaceFirst("$1") : node;
+    }
+
+    /** A query gives the fewest digits that tell it from other doubles, and the log all that it has. */
+    private static boolean spellsADouble(BigDecimal number) {
+        double nearest = number.doubleValue();
+        return Double.isFinite(nearest)
+                && (number.compareTo(new BigDecimal(nearest)) == 0
+                        || number.compareTo(BigDecimal.valueOf(nearest)) == 0);
     }
 }

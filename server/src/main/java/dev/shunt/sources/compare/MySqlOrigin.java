@@ -250,10 +250,9 @@ final class MySqlOrigin extends OriginServer {
         return '`' + identifier.replace("`", "``") + '`';
     }
 
-    /** A transaction is logged before it commits, and holds its locks until then. */
     @Override
-    String seeingAllThatIsLogged() {
-        return " LOCK IN SHARE MODE";
+    boolean sendsBeforeCommitting() {
+        return true;
     }
 
     @Override

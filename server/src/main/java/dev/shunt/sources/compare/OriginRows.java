@@ -104,9 +104,9 @@ final class OriginRows {
         }
     }
 
-    /** In one query, for a table without a key. The parameter is as for {@link #find}. */
-    void forEachDigest(boolean seesAllThatIsLogged, Consumer<ByteBuffer> taker) throws SQLException {
-        server.query(select + (seesAllThatIsLogged ? server.seeingAllThatIsLogged() : ""), List.of(), texts -> {
+    /** In one query, for a table without a key. */
+    void forEachDigest(Sight sight, Consumer<ByteBuffer> taker) throws SQLException {
+        server.query(sight, select, List.of(), texts -> {
             var values = new Object[target.columns().size()];
             taker.accept(parseInto(values, texts).isEmpty() ? digestOf(values) : UNREADABLE);
         });
@@ -139,12 +139,13 @@ final class OriginRows {
         return count.get() == rows;
     }
 
-    /**
-     * By their keys, the rows that have the keys of these. There may be others too, as a collation may take 'a' for 'A'.
-     *
-     * @param seesAllThatIsLogged whether to wait for a transaction that has been logged, but not yet committed
-     */
-    Map<ByteBuffer, Row> find(List<Row> like, boolean seesAllThatIsLogged) throws SQLException {
+    /** The queries that prove a difference, in their order. */
+    List<Sight> sights() {
+        return server.sendsBeforeCommitting() ? List.of(Sight.UNCOMMITTED, Sight.COMMITTED) : List.of(Sight.COMMITTED);
+    }
+
+    /** By their keys, the rows that have the keys of these. There may be others too, as a collation may take 'a' for 'A'. */
+    Map<ByteBuffer, Row> find(List<Row> like, Sight sight) throws SQLException {
         String hasKey = IntStream.range(0, quotedKey.size())
                 .mapToObj(at -> quotedKey.get(at) + " = " + keyParameters.get(at))
                 .collect(Collectors.joining(" AND "));
@@ -152,8 +153,8 @@ final class OriginRows {
         for (List<Row> some :
                 like.stream().gather(Gatherers.windowFixed(KEYS_IN_A_QUERY)).toList()) {
             server.query(
-                    select + " WHERE " + String.join(" OR ", Collections.nCopies(some.size(), hasKey))
-                            + (seesAllThatIsLogged ? server.seeingAllThatIsLogged() : ""),
+                    sight,
+                    select + " WHERE " + String.join(" OR ", Collections.nCopies(some.size(), hasKey)),
                     some.stream()
                             .flatMap(row ->
                                     followed.stream().limit(quotedKey.size()).map(column -> textOf(row, column)))

@@ -35,6 +35,7 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
     private Connection connection;
 
     private long usedAt;
+    private Sight lastSight = Sight.COMMITTED;
 
     OriginServer(SourceSpec.Login login) {
         this.login = login;
@@ -82,8 +83,8 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
 
     abstract String quote(String identifier);
 
-    /** Ends a query that must see every change which has landed here. */
-    abstract String seeingAllThatIsLogged();
+    /** Whether a change can land before queries see it. */
+    abstract boolean sendsBeforeCommitting();
 
     /** The condition that a key is greater than these values, in the form for which the server uses its index. */
     abstract Condition after(List<String> quotedKey, List<String> parameters, List<String> values);
@@ -109,7 +110,18 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
 
     /** The rows come as text, with null for NULL. */
     final void query(String sql, List<String> parameters, Consumer<String[]> taker) throws SQLException {
+        query(Sight.COMMITTED, sql, parameters, taker);
+    }
+
+    final void query(Sight sight, String sql, List<String> parameters, Consumer<String[]> taker) throws SQLException {
         connectIfNeeded();
+        if (sendsBeforeCommitting() && sight != lastSight) {
+            lastSight = sight;
+            connection.setTransactionIsolation(
+                    sight == Sight.COMMITTED
+                            ? Connection.TRANSACTION_READ_COMMITTED
+                            : Connection.TRANSACTION_READ_UNCOMMITTED);
+        }
         try (PreparedStatement statement = connection.prepareStatement(sql)) {
             statement.setFetchSize(FETCHED_ROWS);
             for (int at = 0; at < parameters.size(); at++) {
@@ -137,6 +149,7 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
             close();
             connection = connect(login);
             connection.setAutoCommit(false);
+            lastSight = Sight.COMMITTED;
         }
     }
 

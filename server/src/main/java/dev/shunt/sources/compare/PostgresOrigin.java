@@ -191,8 +191,8 @@ final class PostgresOrigin extends OriginServer {
 
     /** A transaction lands only after a heartbeat's query has seen it. */
     @Override
-    String seeingAllThatIsLogged() {
-        return "";
+    boolean sendsBeforeCommitting() {
+        return false;
     }
 
     @Override

@@ -116,12 +116,16 @@ final class Round {
 
     private Verdict checkSuspects() throws SQLException, InterruptedException {
         try (KeyWatch watch = landed.watch(suspects.stream().map(Row::key).toList())) {
-            for (Difference likely : differences(suspects, watch, false)) {
+            for (Difference likely : differences(suspects, watch, Sight.COMMITTED)) {
                 if (waits.isOriginBehind()) {
                     return new Verdict.OriginBehind();
                 }
                 // A change may have been sent before the origin's queries could see it. It has landed by now.
-                List<Difference> proved = differences(List.of(likely.suspect), watch, true);
+                List<Difference> proved = List.of(likely);
+                for (Sight sight : origin.sights()) {
+                    proved =
+                            differences(proved.stream().map(Difference::suspect).toList(), watch, sight);
+                }
                 if (!proved.isEmpty()) {
                     return new Verdict.Different(describe(proved.getFirst()));
                 }
@@ -132,11 +136,11 @@ final class Round {
         }
     }
 
-    private List<Difference> differences(List<Row> rows, KeyWatch watch, boolean seesAllThatIsLogged)
+    private List<Difference> differences(List<Row> rows, KeyWatch watch, Sight sight)
             throws SQLException, InterruptedException {
         List<Row> leftAlone =
                 rows.stream().filter(suspect -> isLeftAlone(suspect, watch)).toList();
-        Map<ByteBuffer, Row> found = origin.find(leftAlone, seesAllThatIsLogged);
+        Map<ByteBuffer, Row> found = origin.find(leftAlone, sight);
         var there = new LinkedHashMap<Row, Optional<Row>>();
         leftAlone.forEach(suspect -> there.put(suspect, Optional.ofNullable(found.get(suspect.key()))));
         if (there.isEmpty() || differencesFrom(there, watch).isEmpty()) {

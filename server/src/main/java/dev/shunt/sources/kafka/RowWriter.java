@@ -6,6 +6,7 @@ import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.InheritedRows;
 import dev.shunt.sources.sink.Sink;
+import dev.shunt.sources.sink.StaleRows.Excuses;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.nio.charset.StandardCharsets;
@@ -146,7 +147,19 @@ final class RowWriter {
     void reject(ConsumerRecord<byte[], byte[]> record, Unreadable why) {
         byte[] shown = record.value() != null ? record.value() : record.key();
         sink.reject(target, placeOf(record), shown == null ? "" : new String(shown, StandardCharsets.UTF_8), why);
-        sink.markStale(target, () -> keyOfRejected(record));
+        if (target.hasRowId()) {
+            sink.markStale(target, keyOfRejected(record), excusesOf(record));
+        } else {
+            sink.markStale(target, () -> keyOfRejected(record));
+        }
+    }
+
+    private Excuses excusesOf(ConsumerRecord<byte[], byte[]> rejected) {
+        return switch (Change.of(rejected, decoder).operation()) {
+            case "c", "r" -> Excuses.OF_AN_INSERTION;
+            case "d" -> Excuses.OF_A_DELETION;
+            default -> Excuses.OF_ANY_CHANGE;
+        };
     }
 
     static Halt gap(ConsumerRecord<?, ?> record, String why) {

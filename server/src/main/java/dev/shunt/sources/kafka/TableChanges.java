@@ -160,7 +160,7 @@ final class TableChanges {
                     return false;
                 } else if (next.isPresent()
                         && isUpTo(next.get(), stream.head().orElseThrow(), end, ends.commits(), isDue)
-                        && (earliest == null || comesFirst(next.get(), earliest, end))) {
+                        && (earliest == null || IN_THE_LOG.compare(next.get(), earliest) < 0)) {
                     first = stream;
                     earliest = next.get();
                 }
@@ -182,13 +182,6 @@ final class TableChanges {
             taker.accept(change);
             first.advance();
         }
-    }
-
-    /** Of two changes up to this end. In a group, an earlier transaction may have the higher number. */
-    private static boolean comesFirst(Change.Logged one, Change.Logged other, Optional<Ends.End> end) {
-        return end.filter(Ends.End::isOfAGroup).isPresent() && isOf(one, end) != isOf(other, end)
-                ? isOf(other, end)
-                : IN_THE_LOG.compare(one, other) < 0;
     }
 
     /**

@@ -318,6 +318,11 @@ public final class Sink implements AutoCloseable {
         }
     }
 
+    /** The same for a table without a key, whose row stands for the record. */
+    public void markStale(Target target, Object[] rowOfRecord, StaleRows.Excuses excuses) {
+        stale = stale.withKeyless(target.delete(rowOfRecord), excuses);
+    }
+
     public void forgetStaleRows(Target target) {
         stale = stale.withoutTable(target.id());
     }

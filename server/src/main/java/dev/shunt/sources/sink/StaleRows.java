@@ -1,6 +1,7 @@
 package dev.shunt.sources.sink;
 
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.value.Since;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Map;
@@ -15,9 +16,20 @@ import java.util.stream.Collectors;
  *
  * @param keys by {@link Target#id}, hashes of the rows' keys. Once there are {@link #MOST_KEYS}, any row may be stale
  * @param afterLoss the tables whose stale rows may have missed records that are gone, which no reset brings back
+ * @param keyless for the tables without a key, in which a key is that of a record and tells no row
  */
-public record StaleRows(Map<Integer, Set<Long>> keys, Optional<Set<Integer>> afterLoss) {
-    static final StaleRows NONE = new StaleRows(Map.of(), Optional.empty());
+public record StaleRows(
+        Map<Integer, Set<Long>> keys,
+        Optional<Set<Integer>> afterLoss,
+        @Since(5) Optional<Map<Integer, Excuses>> keyless) {
+    static final StaleRows NONE = new StaleRows(Map.of(), Optional.empty(), Optional.empty());
+
+    /** How many rows a table without a key may have that its origin has not, and may lack, as changes were rejected. */
+    public record Excuses(long extra, long lacking) {
+        public static final Excuses OF_AN_INSERTION = new Excuses(0, 1);
+        public static final Excuses OF_A_DELETION = new Excuses(1, 0);
+        public static final Excuses OF_ANY_CHANGE = new Excuses(1, 1);
+    }
 
     /** They are written with every commit. */
     private static final int MOST_KEYS = 500;
@@ -26,6 +38,18 @@ public record StaleRows(Map<Integer, Set<Long>> keys, Optional<Set<Integer>> aft
         afterLoss = Objects.requireNonNullElse(afterLoss, Optional.<Set<Integer>>empty())
                 .map(tables -> tables.stream().filter(keys::containsKey).collect(Collectors.toSet()))
                 .filter(tables -> !tables.isEmpty());
+        keyless = Objects.requireNonNullElse(keyless, Optional.<Map<Integer, Excuses>>empty())
+                .map(tables -> tables.entrySet().stream()
+                        .filter(table -> keys.containsKey(table.getKey()))
+                        .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)))
+                .filter(tables -> !tables.isEmpty());
+    }
+
+    /** For a table without a key. Empty if an earlier release, which did not count them, has rejected too many of its changes. */
+    public Optional<Excuses> excusesOf(int table) {
+        return keyless.map(tables -> tables.get(table))
+                .or(() -> Optional.of(new Excuses(of(table).size(), of(table).size()))
+                        .filter(_ -> !isFull(table)));
     }
 
     boolean hasLossIn(int table) {
@@ -42,6 +66,21 @@ public record StaleRows(Map<Integer, Set<Long>> keys, Optional<Set<Integer>> aft
     }
 
     StaleRows with(RowChange row) {
+        return keyless.orElse(Map.of()).containsKey(row.table().number())
+                ? withKeyless(row, Excuses.OF_ANY_CHANGE)
+                : withKeyOf(row);
+    }
+
+    StaleRows withKeyless(RowChange row, Excuses more) {
+        int table = row.table().number();
+        var next = new HashMap<>(keyless.orElse(Map.of()));
+        excusesOf(table)
+                .ifPresent(
+                        known -> next.put(table, new Excuses(known.extra + more.extra, known.lacking + more.lacking)));
+        return new StaleRows(withKeyOf(row).keys, afterLoss, Optional.of(next));
+    }
+
+    private StaleRows withKeyOf(RowChange row) {
         if (mayHold(row)) {
             return this;
         }
@@ -66,14 +105,15 @@ public record StaleRows(Map<Integer, Set<Long>> keys, Optional<Set<Integer>> aft
     StaleRows withLossIn(int table) {
         var next = new HashSet<>(afterLoss.orElse(Set.of()));
         next.add(table);
-        return new StaleRows(keys, Optional.of(next));
+        return new StaleRows(keys, Optional.of(next), keyless);
     }
 
     StaleRows renumber(Map<Integer, Integer> ids) {
         return new StaleRows(
                 Target.renumber(keys, ids),
                 afterLoss.map(tables ->
-                        tables.stream().filter(ids::containsKey).map(ids::get).collect(Collectors.toSet())));
+                        tables.stream().filter(ids::containsKey).map(ids::get).collect(Collectors.toSet())),
+                keyless.map(tables -> Target.renumber(tables, ids)));
     }
 
     private Set<Long> of(int table) {
@@ -83,7 +123,7 @@ public record StaleRows(Map<Integer, Set<Long>> keys, Optional<Set<Integer>> aft
     private StaleRows replace(int table, Set<Long> hashes) {
         var next = new HashMap<>(keys);
         next.compute(table, (_, _) -> hashes.isEmpty() ? null : hashes);
-        return new StaleRows(next, afterLoss);
+        return new StaleRows(next, afterLoss, keyless);
     }
 
     private static long hash(RowChange row) {
