@@ -5,7 +5,7 @@ IDs that begin with N, G or M, or look like H2-1, are of later independent tests
 
 ## Open
 ### Lost data, wrong answers and rights
-None of these has a test that is expected to fail, but for D3, K49, K54 and a part of K11.
+None of these has a test that is expected to fail, but for I4, D3, K49, K54 and a part of K11.
 
 | Bugs | State |
 |---|---|

@@ -1,9 +1,11 @@
 package dev.shunt.sources;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
@@ -25,6 +27,7 @@ import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a real MySQL does and its real connector does not tell. Each case has a table, which begins with the row (1, 1). */
 @ParameterizedClass
@@ -76,6 +79,7 @@ class DebeziumMySqlIT {
         mysql.execute("CREATE DATABASE public");
         String graph = forEachTable("CREATE TABLE %s (id INT PRIMARY KEY, v INT);")
                 + "CREATE TABLE dated (id INT PRIMARY KEY, v INT, due DATE NOT NULL);"
+                + "CREATE TABLE zeroed (id INT PRIMARY KEY, v INT, due DATE NOT NULL);"
                 + "CREATE TABLE undated (id INT PRIMARY KEY, due DATE); CREATE TABLE keyless (id INT, v INT);"
                 + "CREATE TABLE rejecting (id INT, v INT); CREATE TABLE busy (id INT, v INT);";
         there(
@@ -84,6 +88,7 @@ class DebeziumMySqlIT {
         there("""
                 SET sql_mode = ''; INSERT INTO undated VALUES (1, '0000-00-00'); INSERT INTO keyless VALUES (1, 1);
                 ALTER TABLE keyless MODIFY v BIGINT; ALTER TABLE rejecting MODIFY v BIGINT; INSERT INTO busy VALUES (1, 1);
+                INSERT INTO rejecting VALUES (1, 1); INSERT INTO zeroed VALUES (1, 1, '2020-01-01');
                 CREATE TABLE typed (bytes BINARY(2), name VARCHAR(9) CHARSET latin1, at TIMESTAMP(3), n INT(5) ZEROFILL,
                     price DECIMAL(9, 3), size ENUM('s', 'l'), opens TIME(2), born YEAR, ratio DOUBLE, doc JSON, flag BIT(1), share FLOAT,
                     PRIMARY KEY (size, bytes, name, at));
@@ -210,6 +215,19 @@ class DebeziumMySqlIT {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "Its record is that of a true 1970-01-01, so only the comparison finds it, once it has landed",
+            withExceptions = BrokenPromise.class)
+    void norDoesItLandAsOne() {
+        follow("zeroed");
+        there("SET sql_mode = ''; INSERT INTO zeroed VALUES (2, 2, '0000-00-00')");
+        rig.await("zeroed", State.STOPPED, "row (2) of zeroed");
+
+        List<List<String>> landed = rig.query("SELECT * FROM zeroed WHERE id = 2");
+        promised(() -> assertThat(landed).isEmpty());
+    }
+
+    @Test
     void oneInASnapshotNeverLands() {
         declare("undated");
         rig.await("undated", State.STOPPED, "change that value there");
@@ -228,8 +246,9 @@ class DebeziumMySqlIT {
     @Test
     void aRejectedChangeThereExcusesOnlyWhatItCanHaveCaused() {
         rig.declare(Map.of("rejecting", connect.source(connector, mysql.login(), Optional.of("rejects"), "rejecting")));
+        rig.awaitRows("TABLE rejecting", "1 1");
         there("""
-                INSERT INTO rejecting VALUES (1, 1), (2, 2), (3, 3); UPDATE rejecting SET v = 0 WHERE id = 2; DELETE FROM rejecting WHERE id = 3;
+                INSERT INTO rejecting VALUES (2, 2), (3, 3); UPDATE rejecting SET v = 0 WHERE id = 2; DELETE FROM rejecting WHERE id = 3;
                 INSERT INTO rejecting WITH RECURSIVE s (i) AS (SELECT 1 UNION ALL SELECT i + 1 FROM s WHERE i < 600) SELECT 9, 9999999999 FROM s""");
         eventually(() -> assertThat(rig.status("rejecting").rejected()).isEqualTo(602));
 
