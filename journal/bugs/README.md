@@ -29,7 +29,7 @@ None of these has a test that is expected to fail, but for I4, D3, K49, K54 and 
 | K41, T2 | [Fixed in part](conversion-starts-migrations-over.md). A converted change keeps its share and its limit on disk, but still starts over |
 | W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md) |
 | K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it, and [a hold between two checkpoints](uncounted-key-passed-max-disk.md) |
-| K18, K25, K28, K44 | Fixed in part. What is left has a test that is expected to fail |
+| K18, K25, K44 | Fixed in part. What is left has a test that is expected to fail |
 | K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, of which only K43's has a test. K30's delays and K34's report of 0 kB/s were never traced |
 | K12 | Not reached. It has a test that is expected to fail |
 | K47, T7 | [Fixed for cores that have been measured](first-change-late-on-slow-cores.md). The rest, and T7's original input, are expected to fail |

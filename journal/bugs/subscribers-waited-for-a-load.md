@@ -17,8 +17,11 @@
 **Fix.** From feature level 5 a live output has such a twin. A stamp in mid-load gives the twin's changes a position, and retracts them from the output's pending ones.
 What is pending at the end is then just what the load changes in the view that subscribers have. Changes from before the load are kept in a trace of their own, and go with the first stamp: they may be a whole earlier load, too many to copy.
 
-**What is left.** An output that goes live in mid-load, as when a hold is promoted, has no twin. Its subscribers wait for the load's end, with `01U01` (`BesideALoadTest.soItDoesIfItsViewWasPromotedMeanwhile`).
+**An output that goes live in mid-load,** as when a hold is promoted, at first had no twin, and its subscribers waited for the load's end. It now has one from the load's start, which gathers what the other writes
+change in its difference from the old output. At the swap each part is added to its like: the changes from before the load, the pending ones, and the two twins. If the old output needed no twin, as the load does not reach it,
+all its pending changes count as from before the load. On three real nodes, three views were promoted in a `COPY` of 2.5M rows: one gained the loaded table, one lost it, and one was regrouped.
+Each subscriber's copy was whole at every mark and right at the end, and at most 3.0 s behind. With a follower killed at the swap it was 2.4 s. Both were single runs.
 
-**Cost.** The other writes' changes are written twice more during a load, and checkpoints come twice a second then too. One optional field.
+**Cost.** The other writes' changes are written twice more during a load, and checkpoints come twice a second then too. Two optional fields.
 
-**Tests.** `BesideALoadTest.aSubscriberGetsAWriteThatReadsShow`, and `RandomFaultsTest.subscribersGetEveryWriteButALongLoadThroughAStorm`, which compares each copy with the model at every position.
+**Tests.** `BesideALoadTest.aSubscriberGetsAWriteThatReadsShow` and the two cases after it, `SpaceReconcilerTest`, and `RandomFaultsTest.subscribersGetEveryWriteButALongLoadThroughAStorm`, which compares each copy with the model at every position.

@@ -11,6 +11,7 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.protocol.LoadInProgress;
+import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -20,6 +21,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -35,8 +37,15 @@ import java.util.stream.Stream;
  */
 public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long> migrations, List<Twin> all) {
 
-    /** {@code accumulators} are those that the origin had, complete, when the load began. */
-    record Twin(StoreId origin, StoreId id, List<Integer> accumulators) {}
+    /**
+     * @param accumulators those that the origin had, complete, when the load began
+     * @param predecessor the twin of the output that the origin replaces, unless that output takes no part of the load
+     */
+    record Twin(
+            StoreId origin,
+            StoreId id,
+            List<Integer> accumulators,
+            @Since(5) Optional<StoreId> predecessor) {}
 
     /** They take numbers from {@code firstNumber} on. */
     static Twins of(
@@ -49,14 +58,19 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
         List<Long> built =
                 built(journal).map(current -> current.migration().id()).toList();
         Set<StoreId> below = Downstream.of(progress.tables(), journal.possibleDataflows());
-        List<StoreId> liveOutputs = featureLevel >= 5
-                ? journal.live().dataflow().outputs().stream().map(Store::id).toList()
-                : List.of();
+        Set<StoreId> fresh = freshStores(journal, setAside);
+        var ids = new HashMap<StoreId, StoreId>();
         var all = new ArrayList<Twin>();
         for (Store store : completeStores(journal, built)) {
             // An output without one is not stamped until the load has ended.
-            if (below.contains(store.id()) && (!(store instanceof Store.Output) || liveOutputs.contains(store.id()))) {
-                all.add(new Twin(store.id(), new StoreId(firstNumber + all.size()), accumulatorsOf(store)));
+            if (below.contains(store.id()) && (featureLevel >= 5 || !(store instanceof Store.Output))) {
+                var id = new StoreId(firstNumber + all.size());
+                ids.put(store.id(), id);
+                all.add(new Twin(
+                        store.id(),
+                        id,
+                        accumulatorsOf(store),
+                        predecessorOf(store).filter(fresh::contains).map(ids::get)));
             }
         }
         return new Twins(load, progress.from(), progress.tables(), built, all).keptIn(journal, setAside, featureLevel);
@@ -72,8 +86,7 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
         Set<StoreId> below =
                 Downstream.of(tables, featureLevel >= 5 ? readableDataflows(journal) : journal.possibleDataflows());
         Set<StoreId> fresh = freshStores(journal, setAside);
-        var candidates = new HashMap<StoreId, Twin>();
-        all.forEach(twin -> candidates.put(twin.origin, twin));
+        Map<StoreId, Twin> candidates = twinsByOrigin();
         var kept = new LinkedHashMap<StoreId, Twin>();
         for (Store store : completeStores(journal, built)) {
             Twin twin = candidates.get(store.id());
@@ -81,9 +94,11 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
                     && fresh.contains(store.id())
                     && twin.accumulators.containsAll(accumulatorsOf(store))
                     && sourcesOf(store)
-                            .allMatch(source ->
-                                    kept.containsKey(source) || (fresh.contains(source) && !below.contains(source)))) {
-                kept.put(store.id(), new Twin(store.id(), twin.id, accumulatorsOf(store)));
+                            .allMatch(source -> kept.containsKey(source)
+                                    || (predecessorOf(store).equals(Optional.of(source))
+                                            ? twin.predecessor.isEmpty()
+                                            : fresh.contains(source) && !below.contains(source)))) {
+                kept.put(store.id(), new Twin(store.id(), twin.id, accumulatorsOf(store), twin.predecessor));
             }
         }
         return new Twins(load, from, tables, built, List.copyOf(kept.values()));
@@ -109,13 +124,18 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
         return ids;
     }
 
+    private Map<StoreId, Twin> twinsByOrigin() {
+        return all.stream().collect(Collectors.toMap(Twin::origin, twin -> twin));
+    }
+
     /** The dataflow that is in force, with the twins too. */
     public Dataflow beside(Dataflow inForce, Journal journal) {
         Map<StoreId, StoreId> ids = byOrigin();
         var stores = new ArrayList<>(inForce.stores());
+        Map<StoreId, Twin> twins = twinsByOrigin();
         completeStores(journal, migrations).stream()
                 .filter(store -> ids.containsKey(store.id()))
-                .forEach(store -> stores.add(twinOf(store, ids)));
+                .forEach(store -> stores.add(storeOf(twins.get(store.id()), store, ids)));
         return new Dataflow(stores);
     }
 
@@ -143,12 +163,12 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
         return all.stream().filter(twin -> twin.id.equals(id)).map(Twin::origin).findFirst();
     }
 
-    private static Store twinOf(Store store, Map<StoreId, StoreId> ids) {
-        StoreId id = ids.get(store.id());
-        return switch (store) {
+    private static Store storeOf(Twin twin, Store origin, Map<StoreId, StoreId> ids) {
+        StoreId id = twin.id;
+        return switch (origin) {
             case Store.Table table ->
                 new Store.Table(id, table.keyColumns(), table.missingValues(), Optional.of(table.id()));
-            case Store.Output output -> output.twin(id, inputsOver(output, ids));
+            case Store.Output output -> output.twin(id, twin.predecessor, inputsOver(output, ids));
             case Store.Derived derived -> Stores.like(derived, id, inputsOver(derived, ids), Optional.of(derived.id()));
         };
     }
@@ -197,6 +217,10 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
                 ? derived.inputs().stream()
                         .flatMap(input -> input.flow().source().stores())
                 : Stream.empty();
+    }
+
+    private static Optional<StoreId> predecessorOf(Store store) {
+        return store instanceof Store.Output output ? output.predecessor() : Optional.empty();
     }
 
     private static List<Integer> accumulatorsOf(Store store) {

@@ -20,7 +20,6 @@ import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -28,8 +27,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Other clients, while a large load of orders takes a minute of virtual time. */
 class BesideALoadTest {
@@ -72,9 +73,6 @@ class BesideALoadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K28: an output that goes live in the middle of a load has no twin",
-            withExceptions = BrokenPromise.class)
     void soItDoesIfItsViewWasPromotedMeanwhile() {
         PlanOptions hold = new PlanOptions(false, false, true, Optional.empty()).holding(true);
         var held = rehearsal.await(cluster.operator
@@ -94,6 +92,66 @@ class BesideALoadTest {
         var position = new ChangePosition(
                 cluster.state().journal().live().number(), written.point().position());
         promised(() -> assertThat(subscriber.hasReached(position)).isTrue());
+    }
+
+    /** Each copy is compared with the model at every position, from before the hold until after the load. */
+    @ParameterizedTest
+    @CsvSource({"COARSE_SPREAD, NEVER", "HIGHER_FLOOR, BEFORE", "OTHER_KEY, AFTER", "LARGEST_AMOUNT, AFTER"})
+    void copiesStayRightThroughSuchAPromotion(Feature feature, Crash crash) {
+        List<Subscriber> subscribers = Stream.of("spread", "by_customer", "by_region")
+                .map(view -> new Subscriber(rehearsal.world, view))
+                .toList();
+        keepFollowing(subscribers);
+        PlanOptions hold = new PlanOptions(false, false, true, Optional.empty()).holding(true);
+        var held = rehearsal.await(cluster.operator
+                .begin(Definition.WITH_CHANGELOGS.toggle(feature), hold)
+                .thenCompose(begun -> cluster.operator.follow(begun.orElseThrow())));
+        Client.Reading basis = beginTheLoad();
+        keepWriting(basis, 10_000);
+        rehearsal.world.runFor(ofSeconds(5));
+
+        crashIf(crash == Crash.BEFORE);
+        rehearsal.await(cluster.operator.promote(held.id()));
+        crashIf(crash == Crash.AFTER);
+        rehearsal.world.runFor(ofSeconds(15));
+
+        assertAllFollow(subscribers);
+        assertThat(cluster.log.witness().hasUnpublishedLargeLoad()).isTrue();
+        rehearsal.world.runUntil(
+                "the load's end", Calm.PATIENCE, () -> !cluster.log.witness().hasUnpublishedLargeLoad());
+        assertAllFollow(subscribers);
+    }
+
+    enum Crash {
+        NEVER,
+        BEFORE,
+        AFTER
+    }
+
+    private void crashIf(boolean wanted) {
+        if (wanted) {
+            rehearsal.crashAWhile(rehearsal.shardLeaderOtherThan(coordinator));
+        }
+    }
+
+    private void assertAllFollow(List<Subscriber> subscribers) {
+        var now = new ChangePosition(
+                cluster.state().journal().live().number(),
+                cluster.log.witness().committed().position());
+        rehearsal.world.runFor(Rehearsal.FRESHNESS);
+        assertThat(subscribers).allMatch(subscriber -> subscriber.hasReached(now));
+    }
+
+    private void keepFollowing(List<Subscriber> subscribers) {
+        subscribers.forEach(subscriber -> {
+            var _ = subscriber.catchUp(client);
+        });
+        rehearsal.world.after(ofSeconds(1), () -> keepFollowing(subscribers));
+    }
+
+    private void keepWriting(Client.Reading basis, int id) {
+        var _ = client.write(basis, List.of(new Put("orders", id, List.of(id % 8, 1 + id * 7 % 99, 1), 1)));
+        rehearsal.world.after(ofMillis(300), () -> keepWriting(basis, id + 1));
     }
 
     /** Without them a node cannot commit the updates of a hot row together. Each runs alone, and all but one in an epoch conflict. */

@@ -257,8 +257,8 @@ public sealed interface Store {
             return new Output(otherId, view, fields, keptMillis, predecessor, otherInputs, twinOf);
         }
 
-        public Output twin(StoreId twinId, List<StoreInput> inputsOverTwins) {
-            return new Output(twinId, view, fields, keptMillis, Optional.empty(), inputsOverTwins, Optional.of(id));
+        public Output twin(StoreId twinId, Optional<StoreId> twinOfPredecessor, List<StoreInput> inputsOverTwins) {
+            return new Output(twinId, view, fields, keptMillis, twinOfPredecessor, inputsOverTwins, Optional.of(id));
         }
     }
 

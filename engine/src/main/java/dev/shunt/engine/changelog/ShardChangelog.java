@@ -109,12 +109,11 @@ public final class ShardChangelog {
         segments = new ArrayList<>(note.map(Note::segments).orElse(List.of()));
     }
 
-    /** Gives an output all that its predecessor has. Its own rows are the difference of the two, and join the pending changes. */
+    /** Gives an output all that its predecessor has. Its own rows are the difference of the two, and join the changes that have no position. */
     public static void inherit(ShardState state, Store.Output output, StoreId predecessor) {
-        var operator = new OutputOperator(output);
         Space own = Space.of(output.id());
         var traces = new HashMap<>(state.traces(Space.of(predecessor)));
-        traces.merge(operator.pendingPart(), operator.allRows(state.traces(own)), ShardChangelog::sum);
+        state.traces(own).forEach((name, trace) -> traces.merge(name, trace, ShardChangelog::sum));
         state.put(own, traces);
         state.note(Space.of(predecessor)).ifPresent(note -> state.note(own, note));
     }
@@ -132,10 +131,10 @@ public final class ShardChangelog {
         return operator.trace(traces, name);
     }
 
-    /** Call it as the output gets a twin. */
-    public static void setPendingApart(ShardState state, Store.Output twin) {
+    /** For an output whose pending changes have no part of a large load, and are to be stamped from this twin. */
+    public static void setPendingApart(ShardState state, StoreId output, Store.Output twin) {
         var operator = new OutputOperator(twin);
-        Space origin = Space.of(twin.twinOf().orElseThrow());
+        Space origin = Space.of(output);
         var traces = new HashMap<>(state.traces(origin));
         Trace pending = traces.remove(operator.pendingPart());
         if (pending != null) {

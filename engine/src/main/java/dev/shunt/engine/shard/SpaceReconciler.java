@@ -10,6 +10,7 @@ import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import java.util.LinkedHashSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 
 /** Makes the stores' own spaces on a shard be those that a program asks for, whichever program they were made for. */
@@ -35,7 +36,7 @@ final class SpaceReconciler {
             if (node.store() instanceof Store.Output output
                     && output.twinOf().isPresent()
                     && !heldBefore.contains(node.space())) {
-                ShardChangelog.setPendingApart(state, output);
+                ShardChangelog.setPendingApart(state, output.twinOf().get(), output);
             }
         }
         for (Space space : reconciler.held) {
@@ -67,12 +68,24 @@ final class SpaceReconciler {
         if (node.store() instanceof Store.Output output) {
             output.predecessor()
                     .filter(old -> program.node(old) == null && held.contains(Space.of(old)))
-                    .ifPresent(old -> ShardChangelog.inherit(state, output, old));
+                    .ifPresent(old -> succeed(output, old));
         }
         Map<String, Trace> found = state.traces(node.space());
         Map<String, Trace> adopted = node.operator().adopt(found);
         if (!adopted.equals(found)) {
             state.put(node.space(), adopted);
         }
+    }
+
+    /** In the middle of a large load, an output's twin inherits from that of the old output. If that needed none, the load has not reached it. */
+    private void succeed(Store.Output output, StoreId old) {
+        for (StoreNode node : program.stores()) {
+            if (node.store() instanceof Store.Output twin
+                    && twin.twinOf().equals(Optional.of(output.id()))
+                    && twin.predecessor().isEmpty()) {
+                ShardChangelog.setPendingApart(state, old, twin);
+            }
+        }
+        ShardChangelog.inherit(state, output, old);
     }
 }
