@@ -20,12 +20,6 @@ import java.util.Set;
  * the same tables have been quick. Any other is large, and its parts are sized by how long its own last part took.
  */
 public final class LoadPace {
-    /** What a part of a large load adds to an epoch, which leaves most of that to the other writers. */
-    static final Duration PART_TARGET = Duration.ofMillis(500);
-
-    /** Parts get smaller than usual only to keep their rows' time below this. Ten times that must still fit into the 10 s. */
-    private static final Duration LONGEST_PART = Duration.ofMillis(800);
-
     /** Other writes may wait this long behind loads that are taken whole. */
     private static final Duration LONGEST_WHOLE = Duration.ofSeconds(3);
 
@@ -39,14 +33,12 @@ public final class LoadPace {
     private final SequencedMap<Long, Expected> expected = new LinkedHashMap<>();
 
     private final Map<Set<StoreId>, Double> rowsPerSecond = new HashMap<>();
-    private FixedCost fixedCost = new FixedCost();
-    private long partRows;
-    private boolean partsAreQuick;
+    private PartSize part;
     private boolean inBulk;
 
     LoadPace(Limits limits) {
         this.limits = limits;
-        partRows = firstPartRows();
+        part = new PartSize(limits);
     }
 
     /** Beside other writers, loads have only the room that one shard could work off in time. */
@@ -61,7 +53,7 @@ public final class LoadPace {
 
     /** The same where it could not be applied in parts without waiting long, and so gets the benefit of the doubt. */
     public long mostRowsWholeBesideAnother(LoadManifest load) {
-        return speedOf(load).isPresent() ? mostRowsWhole(load) : shareOfLimit(3);
+        return speedOf(load).isPresent() ? mostRowsWhole(load) : limits.shareOfALargeLoad(3);
     }
 
     /** Whether it may be taken whole while so many rows of the last such loads are unpublished. Each counts by its own cost. */
@@ -96,17 +88,15 @@ public final class LoadPace {
     }
 
     long partRows() {
-        return Math.min(partRows, Math.ceilDiv(mostRows(), 6));
+        return Math.min(part.rows(), Math.ceilDiv(mostRows(), 6));
     }
 
     boolean arePartsQuick() {
-        return partsAreQuick;
+        return part.isQuick();
     }
 
     void largeLoadBegins() {
-        fixedCost = new FixedCost();
-        partsAreQuick = false;
-        partRows = firstPartRows();
+        part = new PartSize(limits);
     }
 
     /** What was learnt of one dataflow says little about the next. */
@@ -117,24 +107,15 @@ public final class LoadPace {
 
     /** {@code took} is the time of the epoch that is put down to its loads. */
     void observe(Duration took, Stretch writes) {
-        // A short epoch is mostly fixed cost, so it can show only that rows are cheaper than was thought.
-        boolean brief = took.compareTo(PART_TARGET) < 0;
-        rowsByTables(writes)
-                .forEach((tables, rows) -> rowsPerSecond.merge(
-                        tables, rows / seconds(took), (known, now) -> brief ? Math.max(known, now) : now));
+        if (!part.isProbe(writes.largeLoadRows())) {
+            // A short epoch is mostly fixed cost, so it can show only that rows are cheaper than was thought.
+            boolean brief = took.compareTo(PartSize.TARGET) < 0;
+            rowsByTables(writes)
+                    .forEach((tables, rows) -> rowsPerSecond.merge(
+                            tables, rows / seconds(took), (known, now) -> brief ? Math.max(known, now) : now));
+        }
         if (writes.largeLoadRows() > 0) {
-            double speed = writes.largeLoadRows() / seconds(took);
-            fixedCost.observe(writes.largeLoadRows(), seconds(took), true);
-            double rowsThatFit =
-                    writes.largeLoadRows() * seconds(LONGEST_PART) / fixedCost.secondsOfRowsIn(seconds(took));
-            double usualLeast = Math.min((double) shareOfLimit(60), rowsThatFit);
-            partsAreQuick = took.compareTo(LONGEST_PART.dividedBy(2)) < 0;
-            long wanted = (long) Math.max(speed * seconds(PART_TARGET), usualLeast);
-            // However cheap its rows have been, the next may not be.
-            partRows = Math.clamp(
-                    brief ? Math.max(partRows, wanted) : wanted,
-                    shareOfLimit(3_000),
-                    Math.ceilDiv(limits.loadedRows(), 6));
+            part.observe(writes.largeLoadRows(), seconds(took));
         }
     }
 
@@ -160,7 +141,7 @@ public final class LoadPace {
         // The least is about what a transaction can hold without being a load at all.
         return Math.clamp(
                 (long) (rowsPerSecond.getOrDefault(tables, 0.0) * seconds(LONGEST_WHOLE)),
-                shareOfLimit(12),
+                limits.shareOfALargeLoad(12),
                 mostRows());
     }
 
@@ -170,15 +151,6 @@ public final class LoadPace {
 
     private static Set<StoreId> tablesOf(LoadManifest load) {
         return Set.copyOf(load.keys().tables());
-    }
-
-    private long firstPartRows() {
-        return shareOfLimit(600);
-    }
-
-    /** All sizes follow the limits, so that the simulation meets them with a few rows. */
-    private long shareOfLimit(int divisor) {
-        return Math.ceilDiv(limits.largeLoadRows(), divisor);
     }
 
     private static double seconds(Duration time) {

@@ -121,7 +121,7 @@ public final class Pace {
         if (writes.largeLoadRows() == 0) {
             observe(took, others);
         } else if (others >= Math.min(writes.largeLoadRows(), epochRows / 2)) {
-            observe(Collections.max(List.of(took.minus(LoadPace.PART_TARGET), took.dividedBy(4))), others);
+            observe(Collections.max(List.of(took.minus(PartSize.TARGET), took.dividedBy(4))), others);
         }
     }
 

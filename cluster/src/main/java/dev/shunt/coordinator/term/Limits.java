@@ -31,4 +31,9 @@ public record Limits(
     public Limits(long backlogBytes, long epochRows, long scanRowsPerGrant) {
         this(backlogBytes, epochRows, scanRowsPerGrant, Integer.MAX_VALUE, Long.MAX_VALUE);
     }
+
+    /** The sizes of loads and their parts follow the limits, so that the simulation meets them with a few rows. */
+    public long shareOfALargeLoad(int divisor) {
+        return Math.ceilDiv(largeLoadRows, divisor);
+    }
 }
