@@ -9,6 +9,7 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import java.time.Duration;
@@ -22,6 +23,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Seven nodes with links of a gigabit, of which a skewed shuffle fills one or two. */
 class BusyLinkTest implements Observer {
@@ -87,17 +89,35 @@ class BusyLinkTest implements Observer {
 
     @Test
     void norWhenTheyHaveAllBeenThinnerForTenMinutes() {
+        makeAllLinksThinnerFor(Duration.ofMinutes(10));
+
+        shuffleInto(follower, 1, ofSeconds(20));
+
+        assertThatNothingMovesFor(ofSeconds(20));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A full link is judged by what the others carried up to ten minutes ago",
+            withExceptions = BrokenPromise.class)
+    void norForOne() {
+        makeAllLinksThinnerFor(Duration.ofMinutes(1));
+        assertThat(calledSlow).isEmpty();
+
+        shuffleInto(follower, 1, ofSeconds(20));
+        rehearsal.world.runFor(ofSeconds(20));
+
+        promised(() -> assertThat(calledSlow).isEmpty());
+    }
+
+    private void makeAllLinksThinnerFor(Duration time) {
         for (NodeId node : cluster.nodes()) {
             shuffleInto(node, 1, ofSeconds(1));
             rehearsal.world.runFor(ofSeconds(2));
         }
         cluster.traffic.stop();
         cluster.nodes().forEach(node -> cluster.network.cap(node, 50 * MEGABIT));
-        rehearsal.world.runFor(Duration.ofMinutes(10));
-
-        shuffleInto(follower, 1, ofSeconds(20));
-
-        assertThatNothingMovesFor(ofSeconds(20));
+        rehearsal.world.runFor(time);
     }
 
     @Test

@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -10,6 +11,7 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
@@ -23,6 +25,7 @@ import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A slow node loses its work and gets it back, and meanwhile writes still appear within ten seconds. */
 class OneNodeSlowTest {
@@ -84,6 +87,27 @@ class OneNodeSlowTest {
 
         assertThat(cluster.state().generation().number()).isEqualTo(generation);
         assertThat(cluster.log.term()).isEqualTo(term);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A node whose network is under five times slower keeps its shards, and every epoch waits for it",
+            withExceptions = BrokenPromise.class)
+    void writesAppearInTimeBesideANodeWhoseRoundTripsAreFourTimesSlower() {
+        Rehearsal rehearsal = rehearse(3);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch ? ofSeconds(2) : Duration.ZERO);
+        cluster.nodes().forEach(node -> cluster.network.delay(node, Duration.ofMillis(100)));
+        rehearsal.world.runFor(LONG_ENOUGH);
+        assertThat(cluster.audits.writes().longestUnseenOnceAcknowledged()).isLessThan(Rehearsal.FRESHNESS);
+
+        // A round trip pays the delays of both its ends.
+        cluster.network.delay(victim, Duration.ofMillis(700));
+        rehearsal.world.runFor(LONG_ENOUGH.multipliedBy(2));
+
+        promised(() -> assertThat(cluster.audits.writes().longestUnseenOnceAcknowledged())
+                .isLessThan(Rehearsal.FRESHNESS));
     }
 
     /** A busy node's collector can take half its time. Its shards would only make those of the others take longer. */

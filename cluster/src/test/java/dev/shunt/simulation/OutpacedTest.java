@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
-import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
@@ -18,7 +17,6 @@ import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Put;
-import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import java.time.Duration;
@@ -357,17 +355,7 @@ class OutpacedTest implements Observer {
     }
 
     private void eachOfItsTwoStagesTakes(Duration time) {
-        world.watch(new Observer() {
-            @Override
-            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
-                if (request instanceof ToWorker.RunEpoch epoch && epoch.builds().advances()) {
-                    BuildStatus before = epoch.builds().agreed();
-                    if (before.computed().containsAll(before.running())) {
-                        cluster.network.stall(ToWorker.SHUFFLE, time);
-                    }
-                }
-            }
-        });
+        SlowStages.begin(cluster, time);
     }
 
     private void holdUntilItFallsBehind() {

@@ -14,6 +14,7 @@ import dev.shunt.simulation.EveryStepTest.Fault;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -29,6 +30,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A new generation keeps what a backfill has finished. The audits compare every read with the model throughout. */
 class ResumeTest {
@@ -235,6 +237,18 @@ class ResumeTest {
 
     @Test
     void aBackfillKeepsSomeProgressThroughFailoversAFewSecondsApart() {
+        assertProgressThroughFailoversThreeSecondsApart(ofSeconds(2));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K39: only a checkpoint saves a range, so a generation that is shorter than one keeps nothing",
+            withExceptions = BrokenPromise.class)
+    void soItDoesIfOverloadedNodesTakeLongerToSave() {
+        assertProgressThroughFailoversThreeSecondsApart(ofSeconds(4));
+    }
+
+    private static void assertProgressThroughFailoversThreeSecondsApart(Duration saving) {
         Rehearsal calm = longScan(1, 1_000);
         calm.cluster.traffic.stop();
         calm.migrate(Change.IN_PLACE.target());
@@ -242,7 +256,7 @@ class ResumeTest {
         struck.cluster.traffic.stop();
         var migration = struck.cluster.operator.migrate(Change.IN_PLACE.target());
         struck.cluster.network.chargeFor(
-                request -> request instanceof ToWorker.AwaitCheckpoint ? ofSeconds(2) : Duration.ZERO);
+                request -> request instanceof ToWorker.AwaitCheckpoint ? saving : Duration.ZERO);
 
         for (int failovers = 0; failovers < 4; failovers++) {
             long from = struck.rowsScanned();

@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofMinutes;
 import static java.time.Duration.ofNanos;
@@ -16,6 +17,7 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.List;
@@ -75,6 +77,23 @@ class SlowedWritersTest {
     /** K29. */
     @Test
     void whenAZoneIsLostInAChangeAndTheRestHaveThriceTheWork() {
+        loseAZoneInAChange(3).assertBothPromisesFor(ofSeconds(40));
+    }
+
+    /** As where those that take over must read their new shards from cold files. */
+    @Test
+    @ExpectedToFail(
+            value = "K29: the replay after a lost zone is sized by what rows cost before",
+            withExceptions = BrokenPromise.class)
+    void orTwentyTimes() {
+        Writers writers = loseAZoneInAChange(20);
+        writers.world.runFor(ofSeconds(40));
+
+        promised(() -> assertThat(writers.cluster.audits.writes().longestUnseenOnceAcknowledged())
+                .isLessThan(Rehearsal.FRESHNESS));
+    }
+
+    private static Writers loseAZoneInAChange(int timesTheWork) {
         var writers = new Writers(9);
         writers.charge(epoch -> ofMillis(300).plus(ofNanos(400_000).multipliedBy(rowsOf(epoch))), ofSeconds(2));
         IntStream.range(0, 4).forEach(_ -> writers.keepWriting("customers", 250, ofMillis(100)));
@@ -82,13 +101,13 @@ class SlowedWritersTest {
         writers.await(writers.cluster.operator.begin(
                 GRAPH.toggle(Feature.OTHER_KEY), new PlanOptions(false, false, true, Optional.empty())));
 
-        writers.charge(epoch -> ofMillis(300).plus(ofNanos(1_200_000).multipliedBy(rowsOf(epoch))), ofSeconds(2));
+        writers.charge(
+                epoch -> ofMillis(300).plus(ofNanos(400_000).multipliedBy(timesTheWork * rowsOf(epoch))), ofSeconds(2));
         int zone = writers.anotherLeader().number() % 3;
         writers.cluster.nodes().stream()
                 .filter(node -> node.number() % 3 == zone)
                 .forEach(writers.cluster::pause);
-
-        writers.assertBothPromisesFor(ofSeconds(40));
+        return writers;
     }
 
     /** K29's other guess. */
