@@ -68,6 +68,21 @@ If a heavy write comes during every catch-up, something has to give.
 | Swap, and set the new views aside | Their checks would be unjudged, and a fresh view would become unreadable |
 | **Pause the suspects for one round** | Chosen. Up to 11 s it breaks no promise. Beyond that only a rare heavy writer waits, and for a catch-up where it used to wait for a paced build |
 
+### A longer pause and gap: tried, and not kept
+The new state must be level with the frontier for a moment. A writer must be answered within 10 s, and its write must show within 10 more. So while heavy writes are the ingest, no catch-up of over 20 s can end
+in a fresh view, by any schedule. The pause and the gap use 11 s of that, and the rest is for faults. In the simulation, with catch-ups of 14 s and a heavy write each second:
+
+| Pause; gap, s | Ends | Longest wait; lag, s | Lag if a node freezes late in the gap, s |
+|---|---|--:|--:|
+| 7; 4, as it is | Not in 300 s | 6.8; 4.2 | 6.2 |
+| 7; 8 | In 97 s | 6.6; 8.2 | 10.3 |
+| 9; 6 | In 89 s, but not with catch-ups of 16 s | 8.6; 6.2 | 8.3 |
+| 9.5; 5.5 | In 90 s | 9.4; 5.7 | 7.8 |
+
+Each of the last three makes `itEndsThenToo` pass. But real nodes already show a lag of 8.9 s with a killed follower, and a wait of 8.0 s on busy cores (below), so either two seconds would take those to the 10 s or past them.
+That would buy only the catch-ups of 11 to 15 s, for a view that the next heavy write sets aside. The mend for all lengths is to swap a version that is behind, as set aside at the point that it has reached.
+That needs all its stages to catch up to one point, and images of the live stores there. It was not built.
+
 ## Left
 - If every catch-up takes over 11 s, and the heavy writes are all of the ingest or look like the rest, the migration keeps its work but cannot swap until there is a lull (`OutpacedTest.itEndsThenToo`).
   Such a view could not be kept fresh either.

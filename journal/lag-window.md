@@ -51,6 +51,16 @@ Epochs that one replay takes together count for less, as they already did for ch
 14.4 s, and then 12.9 and 16.4 s. In the last run, 6.4 s passed before the new generation began. And the replay had 2.5 times the work that `Pace` thought, as that puts up to three fifths of an epoch down to barriers.
 Workers could report the time for which they compute. That would cost about a third of the full rate here, and still leave 11 s, so it was not built.
 
+A shorter replay was tried for `FailoverAtFullRateTest.andHoweverSlowTheReplayIs`, and not kept. It slows writers who meet no fault, and any limit loses to cores that are slower still.
+Only an answer that waits for a checkpoint would hold however slow they are.
+
+| Simulated: the longest replay, s | Commits in 12 s before the fault | Unseen if all become 10 times slower, s | 20 times |
+|---|--:|--:|--:|
+| 1.2, as it is | 101 | 22.0 | |
+| 0.6 | 74 | 13.1 | |
+| 0.3 | 41 | 8.0 | 29.8 |
+| 0.15 | 8 | 5.4 | 16.7 |
+
 ## Cost
 At the full rate, in two alternating pairs of runs, writers got 16,600 and 12,400 rows a second before, and 15,500 and 17,700 now. So any loss there is within the noise.
 With no busy loops, a frozen coordinator then left writes unseen for 3.9 and 4.7 s before, and 3.6 and 5.4 s now. In the simulation, with saves of 2.5 s, the limit on the replay lets in 120 rows at a time where it let in 300.

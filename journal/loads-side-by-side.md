@@ -55,3 +55,6 @@ merges and checkpoints 0.35, and the load's files 0.2. The roofline is about 0.5
 ## A test that depended on the hash
 `norDoesASteadyWriterWaitForThem` means to charge an epoch as if one node had all its rows. It charged each node's rows twelve times instead, so a load of 19 rows with five on one node cost as much as 60,
 and took 10.96 s once other changes had shifted the draws. It now charges the epoch's own rows, each at twice the earlier cost. With bulk room always allowed, it fails at 37 s.
+
+This was checked again later (model-run). That case still fails without the guard, and today it also passes under the old charge, at 9.2 s. But the change also eased the case before it, whose cost was not doubled.
+Under the old charge that one gives 14.4 s, as one load has four rows on a node and so costs that much by itself: [K26's remainder](bugs/heavy-write-holds-up-all-views.md). It now also runs at 90 times the cost, where one load takes 8.6 s.

@@ -33,6 +33,7 @@ and asked of each whether it is as strict, and whether a deleted case is still c
 The other changed tests are as strict or stricter, or count in other units (`WindowWorkTest`: 250 rows for 10 pages of up to 31).
 The other deleted ones have successors (`JoinMemoryTest`, `SamplerTest`, `DamageTest`, `RandomOrdersTest`), or lost their subject: RocksDB's manifest, layers and the row cache,
 the blocks of tables, and pieces of a backfill that epochs applied. With those went `BuildPaceTest`'s bound of 2 s on the lag beside a build.
+`LagBesideABuildTest` has that again, for the whole simulated cluster, with the old case's epochs of 100 and 600 ms. All its cases fail if a build makes writes wait for 2 s. It cannot see how a node shares its cores.
 
 ## A second review, from `ccd44c92` to `d1c79c83`
 Again by someone who wrote none of it. The regenerated golden plans were not read, and no bug was planted.

@@ -25,17 +25,17 @@ None of these has a test that is expected to fail, but for I4, D3, K49, K54 and 
 | K26 | [Fixed in part](heavy-write-holds-up-all-views.md). Left are rows that cost far more than their table's earlier ones, and many costly views side by side on too few cores |
 | K29, K33, K35 | [Fixed in part](lag-on-busy-cores.md), and for a fault on busy cores only in the simulation: real nodes still lagged by up to 20.6 s. K35 was never traced, and K29 not run again on forty machines |
 | K27 | [Fixed for a widened column of PostgreSQL](tables-wait-for-a-second-copy.md). After DDL we see no fix that keeps transactions whole. Kafka was not reached |
-| K39 | Fixed in part. On overloaded cores [one rebuild kept no row in seven generations](../promise-audit.md). The fix's own pause of scans may have slowed it. No test |
+| K39 | Fixed in part. On overloaded cores [one rebuild kept no row in seven generations](../promise-audit.md). The fix's own pause of scans may have slowed it. `ResumeTest` shows generations that are shorter than a checkpoint |
 | K41, T2 | [Fixed in part](conversion-starts-migrations-over.md). A converted change keeps its share and its limit on disk, but still starts over |
 | W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md) |
 | K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it, and [a hold between two checkpoints](uncounted-key-passed-max-disk.md) |
 | K18, K25, K44 | Fixed in part. What is left has a test that is expected to fail |
-| K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, of which only K43's has a test. K30's delays and K34's report of 0 kB/s were never traced |
+| K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, of which those of K34, K36 and K43 have tests. K30's delays and K34's report of 0 kB/s were never traced |
 | K12 | Not reached. It has a test that is expected to fail |
 | K47, T7 | [Fixed for cores that have been measured](first-change-late-on-slow-cores.md). The rest, and T7's original input, are expected to fail |
 | K48 | [Tried](changes-that-fit-are-refused.md). Each way that we found would pass a budget |
 | O2-8, P2-5, R3-9 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, a small node refuses some long statements that it ran before, and [crowds on long rows wait for minutes](waiting-scans-kept-long-rows.md) |
-| T3, T4, T9, T12, and the six older probes that cannot run | Not reached. Nor has the promise check been taught the new kinds of request |
+| T3, T4, and the six older probes that cannot run | Not reached. Nor has the promise check been taught the new kinds of request |
 
 K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. Nor is M10: a broken link may have led to a folder of definitions.
 Nor is it one that a plain `revert` is refused after a migration of only sources: it would otherwise undo an earlier migration than the history's last.
@@ -45,7 +45,7 @@ Nor is it one that a plain `revert` is refused after a migration of only sources
 - A pause of all nodes counts towards a transaction's allowance, and another table's cheap views may be set aside with it. A node that is reached only through a third is not told when it may stop.
 - The check for MySQL's lost commits sees only each server's highest GTID. A name that is dropped while an `apply` is being planned may keep that grant. Long rows that are not yet in a file are read without a turn.
 - An `apply` without limits estimated 2.3M rows where 9.6M were due, filled the disk, and stopped writes for 26 s.
-- Under hot rows and repeated `COPY`s of 150,000 rows, on overloaded cores, two migrations stayed at 99% for 150 s. Six later ones beside such writes, on two cores, took 4 to 14 s. A `DELETE` outside a load once waited 9.5 s.
+- Beside hot rows and repeated `COPY`s, a `DELETE` outside a load once waited 9.5 s.
 - A keyless table is compared in one transaction, of 5 s for 150,000 rows.
   A quiet MySQL source without heartbeats once said `fresh`, which is right for 10 s after a transaction. The comparison rightly stops at MySQL's `YEAR` 0000, which Debezium sends as another number. A date in the year 0 was not tried.
 - A repeated group of a pattern keeps stale captures. `a{01}` matches nothing. A sum of only `-0` is `0`. `to_timestamp` ignores `TZM` without `TZH`. A CSV's last value `\.`, with no newline, ends the data.
@@ -216,6 +216,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Seeds were passed over, cut short or trimmed (N-O1, N-O4)](seeds-were-misread.md)
 - [Some users could be created, and could not log in (S13, S14)](users-who-could-not-log-in.md)
 - [Sources vanished or never came, while their views said `fresh` (U4, A7, A6, U12, U11, C7, U13)](declarations-outside-the-journal.md)
+- [On overloaded cores a large load all but stopped, and migrations waited at 99%](load-parts-shrank-for-nothing.md)
 - [Subscribers and sinks got nothing during a large load (K28)](subscribers-waited-for-a-load.md)
 - [Subscribers took all of a node's memory for queries (C4, C5)](subscribers-take-the-memory-of-queries.md)
 - [The copies of a subquery kept different rows (V3)](ties-broken-twice.md)

@@ -9,4 +9,4 @@
 **Cost.** A migration that scans for over 0.75 s waits once for a checkpoint, less 0.25 s, and once more in each generation. Checkpoints of over 5 s slow scans.
 A generation that is shorter than 0.5 s and a checkpoint still saves nothing.
 
-**Test.** `ResumeTest.aBackfillKeepsSomeProgressThroughFailoversAFewSecondsApart` and `scansWaitForACheckpointThatIsTenSecondsLate`.
+**Test.** `ResumeTest.aBackfillKeepsSomeProgressThroughFailoversAFewSecondsApart` and `scansWaitForACheckpointThatIsTenSecondsLate`. `soItDoesIfOverloadedNodesTakeLongerToSave` shows what is left, and is expected to fail.

@@ -10,6 +10,6 @@
 
 **What is left.** In one run a node reported 0 kB/s on a full link, which was never explained. A network that becomes thin as a whole was at first judged by what it had shown before, until its nodes restarted. That is now forgotten after five to ten minutes (`RecentPeak`). A shorter memory would hold too few trials, as one on busy cores shows too little.
 
-**Test.** `BusyLinkTest.norWhenAllLinksAreEquallyThin` and the case after it.
+**Test.** `BusyLinkTest.norWhenAllLinksAreEquallyThin` and the case after it. `norForOne` shows what is left, and is expected to fail.
 
 **Cost.** On a thin network, a trial each minute, and on any other one in five minutes. Nodes of `b213ac10` make none, so one thin link among them may be excused during an upgrade.

@@ -7,9 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.World;
 import java.time.Duration;
+import java.util.List;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -28,6 +32,11 @@ class LagBesideABuildTest {
                         .with(new Limits(1_000_000, 1_000, 1)),
                 Definition.PLAIN);
         SimulatedCluster cluster = rehearsal.cluster;
+        // Its reads would ask for epochs at once, which hides any wait that a build imposes.
+        cluster.traffic.stop();
+        rehearsal.world.runFor(ofSeconds(5));
+        Client client = cluster.member(cluster.nodes().getFirst()).client();
+        keepWriting(rehearsal.world, client, rehearsal.await(client.read(false, Duration.ZERO, _ -> false)));
         cluster.network.chargeFor(request -> switch (request) {
             case ToWorker.RunEpoch epoch
             when epoch.writes().stream().anyMatch(writes -> writes.rows() > 0) -> ofMillis(epochMillis);
@@ -42,5 +51,10 @@ class LagBesideABuildTest {
         rehearsal.world.runFor(ofSeconds(3));
 
         assertThat(cluster.audits.writes().longestUnseen()).isLessThan(ofSeconds(2));
+    }
+
+    private static void keepWriting(World world, Client client, Client.Reading basis) {
+        var _ = client.write(basis, List.of(new Put("orders", 1, List.of(1, world.between(10, 99), 2), 1)));
+        world.after(ofMillis(100), () -> keepWriting(world, client, basis));
     }
 }

@@ -27,6 +27,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Every node's clients send one load after another, at a ten-thousandth of the real limits for nodes of four cores. */
 class LoadsSideBySideTest {
@@ -51,11 +53,13 @@ class LoadsSideBySideTest {
                 .allSatisfy(took -> assertThat(took).isLessThan(Rehearsal.FRESHNESS));
     }
 
-    @Test
-    void whatIsAcknowledgedShowsInTimeThoughCostlierRowsAllFallOnOneShard() {
+    /** One load then takes 5.7 or 8.6 s, so no second may have been acknowledged. */
+    @ParameterizedTest
+    @ValueSource(ints = {60, 90})
+    void whatIsAcknowledgedShowsInTimeThoughCostlierRowsAllFallOnOneShard(int times) {
         var loaders = new Loaders(12).started();
 
-        loaders.chargeOneShard(CHEAP_ROW.multipliedBy(60));
+        loaders.chargeOneShard(CHEAP_ROW.multipliedBy(times));
         loaders.writeUntilSeen();
 
         assertThat(loaders.longestUnseen).isLessThan(Rehearsal.FRESHNESS);
