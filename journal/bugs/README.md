@@ -229,6 +229,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Updates of a hot row failed each other beside a `COPY` into another table (A3)](hot-row-beside-a-load.md)
 - [Users were changed, and let in, by what a node remembered (S2, A8)](stale-users.md)
 - [The comparison never found some rows that had changed behind the log (C2)](comparison-missed-rows.md)
+- [One Kafka record of many small objects ended every coordinator (C4)](record-of-many-parts-fills-the-heap.md)
 - [`--base` passed over a seed that was edited behind a link](base-shared-a-seed.md)
 - [`ON CONFLICT` overwrote and dropped rows of a table without a key (S6)](row-ids-came-too-late.md)
 - [`apply` hung in silence when the planner threw (V4)](planner-failure-hung-apply.md)

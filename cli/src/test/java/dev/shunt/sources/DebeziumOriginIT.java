@@ -38,7 +38,8 @@ class DebeziumOriginIT {
         rig.cluster.apply("""
                 CREATE TABLE blind (id INT PRIMARY KEY);
                 CREATE TABLE skipped (id INT PRIMARY KEY); CREATE TABLE misfiled (id INT PRIMARY KEY, v INT);
-                CREATE TABLE parted (id INT PRIMARY KEY); CREATE TABLE bounded (id INT PRIMARY KEY, v INT[]);""");
+                CREATE TABLE parted (id INT PRIMARY KEY); CREATE TABLE bounded (id INT PRIMARY KEY, v INT[]);
+                CREATE TABLE lengthy (id INT PRIMARY KEY, v INT[], j JSONB);""");
     }
 
     @AfterAll
@@ -116,6 +117,16 @@ class DebeziumOriginIT {
         origin.execute("INSERT INTO bounded VALUES (2, '[0:1]={5,6}')");
 
         rig.await(name, State.STOPPED, "change that value there");
+    }
+
+    @Test
+    void anArrayAndADocumentOfManyPartsLandWhole() {
+        capture("lengthy", "(id INT PRIMARY KEY, v INT[], j JSONB)", Map.of());
+        follow(connect.addressOf(name));
+
+        origin.execute("INSERT INTO lengthy SELECT 2, array_agg(n), jsonb_agg(n) FROM generate_series(1, 20000) n");
+
+        rig.awaitSame(origin, "TABLE lengthy ORDER BY id");
     }
 
     @Test

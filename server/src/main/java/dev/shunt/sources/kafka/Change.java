@@ -1,10 +1,13 @@
 package dev.shunt.sources.kafka;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ContainerNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.Unreadable;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -39,11 +42,30 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
     static Change of(ConsumerRecord<byte[], byte[]> record, RecordDecoder decoder) {
         var value = new Document(MissingNode.getInstance(), MissingNode.getInstance());
         try {
-            value = decoder.parse(record.value());
+            value = LargeTrees.isOne(record.value())
+                    ? LargeTrees.inTurn(() -> hollowed(decoder.parse(record.value())))
+                    : decoder.parse(record.value());
             return new Change(record, value, kindOf(value.payload()));
         } catch (Unreadable why) {
             return new Change(record, value, new Garbage(why));
         }
+    }
+
+    /** A change may wait for long, so that of a large tree keeps its rows' arrays and objects empty. */
+    private static Document hollowed(Document value) {
+        for (String row : List.of("before", "after")) {
+            for (JsonNode field : value.payload().path(row)) {
+                if (field instanceof ContainerNode<?> container) {
+                    container.removeAll();
+                }
+            }
+        }
+        return value;
+    }
+
+    /** With all that its rows hold. It is for work that runs {@link LargeTrees#inTurnIfOne}. */
+    Document wholeValue(RecordDecoder decoder) {
+        return LargeTrees.isOne(record.value()) && !(kind instanceof Garbage) ? decoder.parse(record.value()) : value;
     }
 
     /** By the connector's clock, unless the brokers stamp the topic's records. */

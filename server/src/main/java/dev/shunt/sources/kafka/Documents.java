@@ -9,6 +9,7 @@ import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.Unreadable;
 import java.io.IOException;
 import java.util.Arrays;
@@ -41,7 +42,9 @@ final class Documents {
 
     private JsonNode schema = MissingNode.getInstance();
 
+    /** See {@link LargeTrees} for how long the result may be kept. */
     Document parse(byte[] bytes) {
+        LargeTrees.requireRoomFor(bytes);
         try {
             return parseAfterOpening(bytes);
         } catch (JsonProcessingException e) {

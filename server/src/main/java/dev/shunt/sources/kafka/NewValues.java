@@ -4,6 +4,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.UnfilledRows;
 import dev.shunt.sources.sink.Unreadable;
@@ -51,12 +52,15 @@ final class NewValues implements UnfilledRows, AutoCloseable {
 
     /** Deletions do not matter, as only the rows that the table has are filled. */
     void take(ConsumerRecord<byte[], byte[]> record) {
-        if (record.value() == null) {
-            return;
+        if (record.value() != null) {
+            LargeTrees.inTurnIfOne(record.value(), () -> note(record));
         }
+    }
+
+    private void note(ConsumerRecord<byte[], byte[]> record) {
         Change change = Change.of(record, decoder);
         try {
-            if (isNew(change) && decoder.decode(record, change.value()) instanceof Effect.Upsert upsert) {
+            if (isNew(change) && decoder.decode(record, change.wholeValue(decoder)) instanceof Effect.Upsert upsert) {
                 byte[] key = keyOf(record, upsert.row());
                 switch (latest.offer(key, change)) {
                     case NEXT ->

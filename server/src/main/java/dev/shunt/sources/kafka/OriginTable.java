@@ -3,6 +3,7 @@ package dev.shunt.sources.kafka;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -28,6 +29,7 @@ final class OriginTable {
     private final Target target;
     private final TopicLanes topic;
     private final AbsentFields absent;
+    private final RecordDecoder decoder;
     private final RowWriter writer;
     private final Holes holes;
     private final Snapshots snapshots;
@@ -74,7 +76,7 @@ final class OriginTable {
         this.snapshots = snapshots;
         topic = isReadAgain ? new TopicLanes(start, Long.MAX_VALUE) : new TopicLanes(start);
         absent = new AbsentFields(target, start.name(), isReadAgain, true);
-        var decoder = new RecordDecoder(spec, target, absent, false);
+        decoder = new RecordDecoder(spec, target, absent, false);
         writer = new RowWriter(sink, target, decoder, holes, topic::rowIds, Optional.empty());
         changes = new TableChanges(topic, decoder, !target.hasRowId(), holes, this::stage, this::spoil);
     }
@@ -315,13 +317,18 @@ final class OriginTable {
     }
 
     private void write(Change change) {
+        LargeTrees.inTurnIfOne(change.record().value(), () -> writeOrReject(change));
+    }
+
+    private void writeOrReject(Change change) {
         ConsumerRecord<byte[], byte[]> record = change.record();
         boolean isOfAReplacement = snapshots.isOfLastComplete(change);
         try {
             if (change.kind() instanceof Change.Garbage(Unreadable why)) {
                 throw why;
             }
-            Effect effect = writer.decode(record, change.value());
+            Documents.Document value = change.wholeValue(decoder);
+            Effect effect = writer.decode(record, value);
             requirePlaceInOrder(change, effect);
             if (change.operation().equals("r") && target.hasRowId() && !isOfAReplacement) {
                 throw Halt.stopped("%s has no key, so the partial snapshot at %s would repeat its rows; %s"
@@ -335,7 +342,7 @@ final class OriginTable {
             } else if (effect instanceof Effect.Truncate) {
                 absent.forgetRows();
             }
-            writer.write(record, change.value(), effect);
+            writer.write(record, value, effect);
         } catch (Unreadable why) {
             writer.reject(record, why);
             if (narrowKey.isEmpty() && !hasReadableKey(record)) {

@@ -2,6 +2,7 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -165,6 +166,12 @@ final class TopicProgress {
         if (record.offset() >= endOf(record.partition())) {
             return;
         }
+        LargeTrees.inTurnIfOne(record.value(), () -> land(record));
+        next.put(record.partition(), record.offset() + 1);
+        last.note(record);
+    }
+
+    private void land(ConsumerRecord<byte[], byte[]> record) {
         Aim aim = aims.get(record.partition());
         if (aim != null && aim.landed.contains(record.offset())) {
             // It went ahead of an earlier record, which may have been of the same key.
@@ -178,8 +185,6 @@ final class TopicProgress {
                 replay.ifPresent(again -> again.keepRowOf(record));
             });
         }
-        next.put(record.partition(), record.offset() + 1);
-        last.note(record);
     }
 
     /** Passes over offsets that have no record. They held the markers of Kafka's transactions, or aborted or compacted records. */

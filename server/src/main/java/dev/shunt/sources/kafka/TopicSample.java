@@ -3,6 +3,7 @@ package dev.shunt.sources.kafka;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.estimate.OriginSpeed;
 import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.Unreadable;
 import java.time.Duration;
 import java.util.List;
@@ -47,7 +48,8 @@ public final class TopicSample {
         for (long left = all;
                 left > 0 && System.nanoTime() - start < (left == all ? PATIENCE : ENOUGH).toNanos();
                 left = unread(consumer, ends)) {
-            Polls.takeFew(consumer, POLL).forEach(record -> parse(record, documents));
+            Polls.takeFew(consumer, POLL)
+                    .forEach(record -> LargeTrees.inTurnIfOne(record.value(), () -> parse(record, documents)));
         }
         return new OriginSpeed(
                 (System.nanoTime() - start) / 1e9 / Math.max(1, all - unread(consumer, ends)), OptionalLong.of(all));

@@ -215,6 +215,17 @@ public final class Target {
 
     /** The type is the column's, or that of its elements. A key is never rounded, as two rows could then become one. */
     public Object parse(int column, String text, Type type) {
+        boolean hasParts = type.kind().isArray() || type.kind() == Type.Kind.JSONB || type.kind() == Type.Kind.JSON;
+        if (!hasParts || text == null || !LargeTrees.isOne(text)) {
+            return valueOf(column, text, type);
+        } else if (!LargeTrees.hasRoomFor(text)) {
+            throw new Unreadable(columns().get(column), LargeTrees.tooMany());
+        }
+        // A value that has been decoded stays in its bytes.
+        return LargeTrees.inTurn(() -> RowCodec.decode(RowCodec.encode(new Object[] {valueOf(column, text, type)}))[0]);
+    }
+
+    private Object valueOf(int column, String text, Type type) {
         ColumnDefinition definition = columns().get(column);
         Object value;
         try {
