@@ -4,6 +4,10 @@
 
 **Cause.** A read of a changelog merges its shards, and keeps one decoded row of each. Those rows were counted nowhere.
 
-**Fix.** Each shard's scan counts the row that it has given. **What is left:** reads are admitted before their rows' length is known, so in the tester's case 36 of the 40 get `53200`, and do not wait their turn.
+**Fix.** Each shard's scan counts the row that it has given.
 
 **Test.** `ShardChangelogTest.aScanCountsTheLongRowThatItHasGiven`, which fails without the fix.
+
+## They were ended for nothing (C4-5)
+Another independent test of clients (model-run) saw 6 of 12 such subscribers get `53200` in mid-stream, on an idle node. A read that finds no memory is tried again for a minute, but the memory to send its row was reserved outside that patience.
+It is now reserved with the read, and a row that finds none is read again. All of 40 then get their rows. **Test:** `ReadSharesTest.soIsARowThatFindsNoneToBeSentIn`, which calls the new method.

@@ -126,7 +126,9 @@ final class Replies {
             if (row == null) {
                 break;
             }
-            MemoryAllowance.reserveToSend(row);
+            if (!StreamedRows.reserveTheirOwn(rows)) {
+                MemoryAllowance.reserveToSend(row);
+            }
             writer.accept(row, backend);
             count++;
         }

@@ -1,5 +1,6 @@
 package dev.shunt.session;
 
+import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.session.transaction.Cancellation;
 import dev.shunt.subscription.SharedRows;
 import dev.shunt.subscription.Subscription;
@@ -49,8 +50,25 @@ public final class StreamedRows implements RowCursor {
 
     /** As {@link Subscription#nextShared}, if these rows are streamed. If it is empty, go on with {@link #next}. */
     public static Optional<SharedRows> nextShared(RowCursor rows, long most) {
+        return behind(rows).flatMap(stream -> stream.nextShared(most));
+    }
+
+    /** Streamed rows come with the memory that sending them takes, as only they can wait for it. */
+    public static boolean reserveTheirOwn(RowCursor rows) {
+        return behind(rows).isPresent();
+    }
+
+    private static Optional<StreamedRows> behind(RowCursor rows) {
         RowCursor source = rows instanceof FetchedRows fetched ? fetched.rest() : rows;
-        return source instanceof StreamedRows stream ? stream.nextShared(most) : Optional.empty();
+        return source instanceof StreamedRows stream ? Optional.of(stream) : Optional.empty();
+    }
+
+    private static void reserve(Object[] row) {
+        try {
+            MemoryAllowance.reserveToSend(row);
+        } catch (Supervision.Abort refusal) {
+            throw refusal.error();
+        }
     }
 
     private Optional<SharedRows> nextShared(long most) {
@@ -71,10 +89,10 @@ public final class StreamedRows implements RowCursor {
     @Override
     public Object[] next() {
         while (left > 0) {
+            Supervision.nextRow();
             awaitNews();
-            Object[] row = cancellation.interruptibly(subscription::next);
+            Object[] row = cancellation.interruptibly(() -> subscription.next(StreamedRows::reserve));
             if (row != null) {
-                Supervision.nextRow();
                 gave(1);
                 return row;
             }

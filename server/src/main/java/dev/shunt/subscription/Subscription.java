@@ -17,6 +17,7 @@ import java.util.Set;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.locks.ReentrantLock;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 
 /**
@@ -168,15 +169,22 @@ public final class Subscription implements AutoCloseable {
 
     /** If it is caught up, that is the last mark again. Null if the changelog cannot be read just now. */
     public Object[] next() {
+        return next(_ -> {});
+    }
+
+    /** The same. If {@code reserve} finds no memory for the row, that is dropped and read again later, like one that found none to be read in. */
+    public Object[] next(Consumer<Object[]> reserve) {
         lock.lock();
         try {
             pulled = true;
             Object[] row = find();
             if (row != null) {
+                reserve.accept(row);
                 passed(row);
             }
             return row;
         } catch (SqlException failure) {
+            closePage();
             endOwnRead();
             if (failure.state() != SqlState.SERIALIZATION_FAILURE && !mayFindMemoryLater(failure)) {
                 throw failure;

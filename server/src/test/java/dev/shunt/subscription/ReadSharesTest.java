@@ -67,6 +67,21 @@ class ReadSharesTest {
     }
 
     @Test
+    void soIsARowThatFindsNoneToBeSentIn() {
+        try (var follower = changes()) {
+            assertThat(nextValue(follower)).isEqualTo(1L);
+
+            assertThat(follower.next(_ -> {
+                        throw new SqlException(SqlState.OUT_OF_MEMORY, "out of memory for large values");
+                    }))
+                    .isNull();
+
+            assertThat(openReads).hasValue(0);
+            assertThat(nextValue(follower)).isEqualTo(2L);
+        }
+    }
+
+    @Test
     void sharedRowsLeadNobodyIntoAnotherChangelog() {
         try (var one = changes();
                 var other = changes()) {

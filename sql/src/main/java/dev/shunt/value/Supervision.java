@@ -58,6 +58,10 @@ public final class Supervision {
             super(error.getMessage(), error, false, false);
             this.error = error;
         }
+
+        public SqlException error() {
+            return error;
+        }
     }
 
     private Supervision() {}
