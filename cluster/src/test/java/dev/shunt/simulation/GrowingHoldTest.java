@@ -11,6 +11,8 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.HoldLimit;
 import dev.shunt.ledger.Journal;
@@ -32,6 +34,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -119,6 +122,30 @@ class GrowingHoldTest implements Observer {
         assertIsFreedWithItsLimit(held);
 
         rehearsal.await(rehearsal.write(List.of(new Put("orders", 5_000, List.of(), 1))));
+        assertThat(rehearsal.await(cluster.operator.promote(held)).phase()).isEqualTo(Phase.DONE);
+    }
+
+    @Test
+    void soDoesOneThatIsTooMuchForANode() {
+        long held = holdAndWrite();
+        var fails = new AtomicBoolean(true);
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void writing(int space) {
+                Journal journal = cluster.state().journal();
+                var store = new StoreId(space);
+                if (fails.get()
+                        && journal.dataflow().storesById().containsKey(store)
+                        && !journal.live().dataflow().storesById().containsKey(store)) {
+                    throw StoreFailure.indivisible(List.of(store), "one row needs too much memory");
+                }
+            }
+        });
+
+        assertThat(refusalToPromote(held)).contains("stays held", "too much memory");
+        assertIsFreedWithItsLimit(held);
+
+        fails.set(false);
         assertThat(rehearsal.await(cluster.operator.promote(held)).phase()).isEqualTo(Phase.DONE);
     }
 
