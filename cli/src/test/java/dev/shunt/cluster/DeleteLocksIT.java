@@ -28,7 +28,10 @@ class DeleteLocksIT {
             cluster.apply("CREATE TABLE jobs (id INT PRIMARY KEY);");
             try (Connection holder = cluster.connect(0)) {
                 Postgres.execute(holder, "INSERT INTO jobs VALUES (1)");
-                Postgres.execute(holder, "BEGIN; DELETE FROM jobs WHERE id = 1");
+                Postgres.execute(holder, "BEGIN");
+                try (Statement statement = holder.createStatement()) {
+                    assertThat(statement.executeUpdate(DELETES.getFirst())).isOne();
+                }
                 List<Future<Integer>> rivals = DELETES.stream()
                         .map(sql -> threads.submit(() -> delete(cluster, sql, 0)))
                         .toList();

@@ -6,7 +6,6 @@ import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
 import java.io.StringReader;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -47,8 +46,9 @@ class MemoryBudgetIT {
         try (var cluster = LocalCluster.start(folder, 1, "--shards", "4", "--memory", BUDGET_MEGABYTES + "m");
                 var threads = Executors.newCachedThreadPool()) {
             cluster.apply(TABLE + VIEW.formatted(""));
+            var resident = new ResidentPeak(cluster.pid(0));
             var done = new CountDownLatch(1);
-            Future<Long> peak = threads.submit(() -> peakResidentMegabytes(cluster.pid(0), done));
+            Future<Long> peak = threads.submit(() -> peakResidentMegabytes(resident, done));
             try {
                 for (Future<Void> writer : threads.invokeAll(IntStream.range(0, WRITERS)
                         .<Callable<Void>>mapToObj(number -> () -> load(cluster, number))
@@ -96,21 +96,13 @@ class MemoryBudgetIT {
         return null;
     }
 
-    /** Without the mapped pages of run files. Those are the system's cache, which it takes back when it needs to. */
-    private static long peakResidentMegabytes(long pid, CountDownLatch done) throws IOException, InterruptedException {
-        long peak = 0;
+    private static long peakResidentMegabytes(ResidentPeak peak, CountDownLatch done)
+            throws IOException, InterruptedException {
+        boolean isLast;
         do {
-            long kilobytes = 0;
-            boolean counts = true;
-            for (String line : Files.readAllLines(Path.of("/proc/" + pid + "/smaps"))) {
-                counts &= !line.contains(".runs");
-                if (line.startsWith("Rss:")) {
-                    kilobytes += counts ? Long.parseLong(line.replaceAll("\\D", "")) : 0;
-                    counts = true;
-                }
-            }
-            peak = Math.max(peak, kilobytes >> 10);
-        } while (!done.await(20, TimeUnit.MILLISECONDS));
-        return peak;
+            isLast = done.await(20, TimeUnit.MILLISECONDS);
+            peak.look();
+        } while (!isLast);
+        return peak.megabytes();
     }
 }

@@ -90,6 +90,10 @@ public final class KafkaBroker implements AutoCloseable {
         start();
     }
 
+    void signal(String name) {
+        ServerJvm.signal(process, name);
+    }
+
     void stop() {
         process.destroy();
         process.onExit().join();

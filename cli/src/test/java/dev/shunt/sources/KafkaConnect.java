@@ -9,7 +9,6 @@ import dev.shunt.sources.postgres.HeartbeatQuery;
 import dev.shunt.testing.Ports;
 import java.io.IOException;
 import java.io.ObjectInputStream;
-import java.io.UncheckedIOException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -185,26 +184,15 @@ final class KafkaConnect implements AutoCloseable {
      */
     void killKeepingOffsets() {
         eventually(() -> {
-            signal("STOP");
+            ServerJvm.signal(process, "STOP");
             try (var offsets = new ObjectInputStream(Files.newInputStream(folder.resolve("offsets")))) {
                 var _ = offsets.readObject();
             } catch (IOException | ClassNotFoundException e) {
-                signal("CONT");
+                ServerJvm.signal(process, "CONT");
                 throw new AssertionError(e);
             }
         });
         kill();
-    }
-
-    private void signal(String name) {
-        try {
-            new ProcessBuilder("sh", "-c", "kill -" + name + " " + process.pid())
-                    .start()
-                    .onExit()
-                    .join();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     /** After {@link #kill}, with the connectors that it had. */

@@ -23,6 +23,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
@@ -59,6 +60,8 @@ class KafkaSourceIT {
             CREATE TABLE spreading (id INT PRIMARY KEY);
             CREATE TABLE backlog (id INT PRIMARY KEY);
             CREATE TABLE noted (id INT PRIMARY KEY, views INT, note TEXT);
+            CREATE TABLE tagged (id INT PRIMARY KEY, v INT, note TEXT, tags TEXT[]);
+            CREATE TABLE widening (id INT PRIMARY KEY);
             CREATE TABLE sparse (id INT PRIMARY KEY, remark VARCHAR(5));
             CREATE TABLE scans (id INT PRIMARY KEY /* scans */);
             """;
@@ -360,6 +363,39 @@ class KafkaSourceIT {
         assertThat(rig.query("TABLE growing")).containsExactly(List.of("1", "second"));
     }
 
+    /** The broker's absence stands for a topic that takes long to read again. The backup lacks the column, as that is not live yet. */
+    @Test
+    void soIsOneThatWasBeingFilledWhenABackupWasTaken(@TempDir Path other) throws Exception {
+        String total = "SELECT count(*), sum(amount) FROM widening";
+        String backup = other.resolve("backup").toString();
+        broker.createTopic("widening", 1);
+        for (int id = 0; id < 100; id++) {
+            send("widening", "" + id, "{\"id\": %d, \"amount\": 10}".formatted(id));
+        }
+        follow("widening", Format.JSON, Optional.empty());
+        rig.awaitRows("SELECT count(*) FROM widening", "100");
+        rig.await("source", State.STREAMING, "");
+
+        broker.signal("STOP");
+        var widened = CompletableFuture.runAsync(
+                () -> edit("widening (id INT PRIMARY KEY", "widening (id INT PRIMARY KEY, amount INT"));
+        try {
+            eventually(() -> assertThat(rig.admin.status().migrations()).isNotEmpty());
+            assertThat(rig.cluster.shunt("backup", backup).exit()).isZero();
+            assertThat(widened).isNotDone();
+        } finally {
+            broker.signal("CONT");
+        }
+        widened.get();
+        rig.awaitRows(total, "100 1000");
+
+        try (var restored = new SourceRig(LocalCluster.start(other, 1))) {
+            assertThat(restored.cluster.shunt("restore", backup).exit()).isZero();
+            restored.cluster.apply(graph);
+            assertThat(restored.query(total)).containsExactly(List.of("100", "1000"));
+        }
+    }
+
     @Test
     void aTableWithoutAKeyHasEachRecordOnceHoweverOftenItIsRead() throws Exception {
         broker.createTopic("events", 2);
@@ -424,6 +460,17 @@ class KafkaSourceIT {
         rig.awaitRows("SELECT * FROM noted ORDER BY id", "1 1 first", "2 1 last");
         assertThat(rig.query("DELETE FROM rejects WHERE place LIKE 'noted%' RETURNING place"))
                 .hasSize(2);
+    }
+
+    @Test
+    void aPlaceholderKeepsAnArrayToo() throws Exception {
+        broker.createTopic("tagged", 1);
+        send("tagged", "{\"id\":1}", """
+                {"op":"c","after":{"id":1,"v":1,"note":"long","tags":["a","b"]}}""");
+        send("tagged", "{\"id\":1}", """
+                {"op":"u","after":{"id":1,"v":2,"note":"%s","tags":["%<s"]}}""".formatted("__debezium_unavailable_value"));
+        follow("tagged", Format.DEBEZIUM, Optional.empty());
+        rig.awaitRows("TABLE tagged", "1 2 long {a,b}");
     }
 
     @Test

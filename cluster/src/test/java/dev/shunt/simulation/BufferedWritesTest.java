@@ -158,11 +158,16 @@ class BufferedWritesTest implements Observer {
     private void assertOutlastsWrites(MigrationReport begun, Predicate<StoreId> isTooMuch) {
         Duration deadline = world.now().plus(LONG_ENOUGH);
         overwhelmedInEveryTry = isTooMuch;
-        while (journal().history().find(begun.id()).isEmpty()) {
+        int writes = 0;
+        for (; journal().history().find(begun.id()).isEmpty(); writes++) {
             assertThat(world.now()).isLessThan(deadline);
             write();
             world.runFor(Duration.ofMillis(100));
         }
+        assertThat(writes).as("writes that it outlasted").isGreaterThanOrEqualTo(5);
+        assertThat(count(Step.FallBehind.class))
+                .as("those that failed an epoch, before it stayed behind")
+                .isGreaterThanOrEqualTo(2);
         assertIsDone(begun);
     }
 
