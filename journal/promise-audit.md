@@ -1164,3 +1164,31 @@ at 8c36e1e0, and `subscribers` with 477479. `self_check` blamed all 39 records r
 At 58ac615a the referee with `--faults` gave 0 wrong and 0 short, once each: a longest lag of 3.8 s on `larkspur` (seed 173175), and 2.6 s on `parcels` (173177).
 
 At 4b27cf16, on six cores each and at a load of 47, `mixture` held with seeds 877626 and 407892, with lags of up to 5.1 s. That does not explain their failures above.
+
+## 2027-01-09: all of it at 19af1615
+Seed 40417, seven at a time beside other tests, at a load of up to 264. **38 of 44 held, four broke bounds on time, and two could not start.**
+In 73,838 transactions, 96,449 reads and 728 changes, no answer was wrong and no write was lost. No scenario was outdated, and none was run again.
+
+| | Scenario | What happened | Cause |
+|---|---|---|---|
+| (cj) | `crashes`, **P3, P5, P34, P44** | Two `apply`s passed the check's 240 s. Both migrations ended later; P3 and P44 blame the second one's rebuild, as the check had given it up | Nobody coordinated for about 85 s after two kills of all (K30). One backfill then kept no row through four failovers, and read 134,813 again (K39) |
+| (ck) | `rolling`, **P3, P10** | A lag of 11.1 s and a wait to write of 12.7 s, at a stop of the coordinator | Not traced |
+| (cl) | `members`, **P3, P10** | A lag of 21.3 s and a wait of 13.4 s after a kill, and up to 13.0 s in two other phases | Not traced |
+| (cm) | `kafka`, **P3** | Lags of up to 17.7 s, one of 10.2 s between two faults | Not traced |
+| (cn) | `damage`, `given_up` | A new cluster was not healthy within a minute | Starved cores, at least for `damage`: its nodes took 11 s to log their first line |
+
+## 2027-01-09: new kinds of request
+The check had held at `b213ac10` where most of that release's bugs lay, since its writers never shared a row, prepared nothing, and left a key alone once a write's outcome was unknown.
+We added what lay behind the most lost data and wrong answers. Each ran on three shared cores, with seed 11 or 12.
+
+| Check | At `b213ac10` | At `19af1615` |
+|---|---|---|
+| `quitters` | **P2, P105:** all eight kinds of write landed on a later one (K2). **P60, P64:** a late change of role undid a revocation, and a woken coordinator served a revoked user (A4, A8) | Held |
+| `statements` | **P106** in 522 of 2,830 uses (S1, V2). **P19, P107:** 119 of 649 tokens were lost (N-H5). **P108** | Held |
+| `cuts`, which no longer excuses an end of one cut link | **P108:** lags of 19.8 and 19.0 s | Held, with 4.3 s |
+| `given_up_copy` (K2), `late_sources` (A6) | **Both broken** | Held |
+| `rolling`, which now also reads system tables and changes roles | Not run | **P80:** a change of roles got `40003` at a stop of the coordinator. That was a new bug |
+| `access`, `bad_block`, `bad_blocks`, `stopped_clock` | Not run | Held |
+| `heavy`, as a rollback that was asked for must now give that reason | Not run | That held. **P3:** views were set aside for 64 s. A user's migration with `--cpu-share 3%` built them meanwhile, at that pace, and the judge counts only the cluster's own rebuilds |
+
+`self_check` blamed all 50 doctored records rightly. The check still has no rival `DELETE`s by key, tables without a key, or Debezium.

@@ -35,7 +35,7 @@ None of these has a test that is expected to fail, but for I4, D3, K49, K54 and 
 | K47, T7 | [Fixed for cores that have been measured](first-change-late-on-slow-cores.md). The rest, and T7's original input, are expected to fail |
 | K48 | [Tried](changes-that-fit-are-refused.md). Each way that we found would pass a budget |
 | O2-8, P2-5, R3-9 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, a small node refuses some long statements that it ran before, and [crowds on long rows wait for minutes](waiting-scans-kept-long-rows.md) |
-| T3, T4, and the six older probes that cannot run | Not reached. Nor has the promise check been taught the new kinds of request |
+| T4 | Not reached |
 
 K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. Nor is M10: a broken link may have led to a folder of definitions.
 Nor is it one that a plain `revert` is refused after a migration of only sources: it would otherwise undo an earlier migration than the history's last.
@@ -74,7 +74,7 @@ Checking a waiting load's copies again and giving a node's number a new address 
 Half an hour of uneven writes with kills gave no false stop of a source, for PostgreSQL and for MySQL with and without GTIDs. That was before the fixes of S2-1 to S2-10.
 Nor did `scripts/soak-sources 30` once all types were compared: 36 kills and 108,000 transactions. One of its MySQL writers had deadlocked, so that run ended before its last comparison of the tables. A second run, of 22 minutes and 27 kills, ended with equal tables.
 At `fdb6fd53`, all 27 probes of sources pass. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
-Of the 77 other probes, 76 pass at `58ac615a`. A6's waits for a call that `apply` no longer makes; a checked copy passed at `fdb6fd53`.
+Of the 77 other probes, 76 pass at `58ac615a`. A6's waits for a call that `apply` no longer makes; `late_sources` of the promise check replaces it, and fails at `b213ac10`.
 
 [The promise check's runs](../promise-audit.md) are recorded apart. What the fixes cost in speed is not measured.
 
@@ -85,9 +85,35 @@ The independent tests above read the changes to existing tests, and found these 
 - `DebeziumOriginIT`'s four expected failures now pass with a stop after the wrong row has landed. The offset's case starts over, up to three times, if the source stops for the restart instead.
 - `DebeziumCrashIT` no longer kills Connect while that has emptied its file of offsets. The case that replaces it has made-up records.
 
-`AdmissionIT` now expects an outgrown hold to be freed, and `MySqlDdlTest` a list of new columns to pass. Nobody else has read the two changed cases of `SpotCheckTest`.
-What `SuspectDiskTest`, `CostlyLoadTest` and `SetAsideRebuildsTest` had lost is covered again. `WriteAudit`, `ReadAudit`, `MigrationAudit`, `Outpacing` and `BufferedWritesTest` allow what writes beside loads and catching up now do. `DeleteLocksIT` replaces an expected failure on which PostgreSQL would hang too; nobody else has read it.
+`MySqlDdlTest` now expects a list of new columns to pass.
+What `SuspectDiskTest`, `CostlyLoadTest` and `SetAsideRebuildsTest` had lost is covered again. `WriteAudit`, `ReadAudit`, `MigrationAudit` and `Outpacing` allow what writes beside loads and catching up now do.
 [Three simulations rested on luck](simulations-rested-on-luck.md).
+
+An independent review (model-run) read the changes to these from `b213ac10` to `19af1615`:
+
+| Test | As strict as before? |
+|---|---|
+| `promises/checker/redo.py` | Stricter. It has the rules from before T1 again |
+| `BufferedWritesTest` | **It was not:** where three cases had counted four or five restarts, one heavy write would do. They again need five writes, and two failed epochs; after the second a migration stays behind |
+| `RestartsTest` | **It was not:** a rebuild's restart was put into the log by hand, so nothing had a heavy write cause one, as it does during an upgrade. A new case runs at feature level 4. That a hold began is now read from the log, which is as strict |
+| `DeleteLocksIT`, `OverlappingDeletesTest` | Nearly. The expected failure that they replace would hang on PostgreSQL too, but it also checked the first `DELETE`'s count, which is restored. The one changed case had demanded a bug |
+| `OutpacedTest` | Stricter. Four expected failures pass with their limits, waits have shorter bounds, and no case may restart |
+| `CostlyLoadTest` | Yes. Three expected failures pass unchanged. Three cases now use a load that deletes, as only that locks rows; two new ones cover a plain load |
+| `LargeTransactionIT` | Yes. Two cases expect what writes beside a load now do, still with exact counts, and one write may no longer wait |
+| `AdmissionIT` | Yes. An outgrown hold is now freed and not rolled back, within the same bounds, and must then be promoted with the right rows |
+| `SpotCheckTest` | Yes. The two changed cases call the old comparison by its new name, and one asks for more |
+| `FakeDatabase` | Yes. It refuses a replaced row as the ledger does, and recounts are still tested, by doubts |
+| `ConnectorIT`, `DebeziumOrderIT`, `WrongVouchIT`, `planner/Scenario` | Yes. Only their set-up changed, and cases were added |
+
+T3: `MemoryBudgetIT` [reads the kernel's peak again](short-spike-passed-the-memory-test.md). The six older probes that could no longer run have successors, which pass. None was run against its bug at `40f579d`.
+
+| Probe | Why it could not run | Successor |
+|---|---|---|
+| D3, both | It looked for RocksDB's files | `bad_block` and `bad_blocks` of the promise check. They also demand that the damage was met, and no wrong count meanwhile |
+| M4 | Its rebuild ended too soon | `stopped_clock`, with a costlier rebuild |
+| H10's drawing | A new user no longer has the role `read` | The same sketches in `access` |
+| W12 | A column is no longer live before it is filled | `KafkaSourceIT.soIsOneThatWasBeingFilledWhenABackupWasTaken` |
+| W13's array | Its set-up failed | `KafkaSourceIT.aPlaceholderKeepsAnArrayToo` |
 
 The promise that the views' time never goes back (P31) now has an exception, for a time that most clocks call wrong. [Why](../the-agreed-time.md).
 
@@ -235,6 +261,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [`apply` hung in silence when the planner threw (V4)](planner-failure-hung-apply.md)
 - [`statement_timeout` ran out while the client was idle (S7)](timeout-while-idle.md)
 - [No coordinator was elected on slow disks (K20)](elections-on-slow-disks.md)
+- [A short spike passed the test of the memory budget (T3)](short-spike-passed-the-memory-test.md)
 - [A wiped founder deposed the leader](wiped-founder-deposed-the-leader.md)
 - [A stopping node left while transactions still read its shards](stopping-node-left-too-early.md)
 - [Rows from a stopped view overwrote newer ones (H3-1)](stopped-view-overwrote-newer-rows.md)

@@ -51,7 +51,7 @@ enum Change {
         return rehearsal(seed, Setup.steady().withSlowestTask(Duration.ofMillis(120)));
     }
 
-    private Rehearsal rehearsal(long seed, Setup setup) {
+    Rehearsal rehearsal(long seed, Setup setup) {
         var rehearsal = new Rehearsal(seed, setup, Definition.PLAIN);
         if (this == REBUILD) {
             rehearsal.cluster.operator.allowRebuilds();

@@ -17,12 +17,14 @@ import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
+import dev.shunt.value.Mends;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -34,6 +36,11 @@ class RestartsTest implements Observer {
     private SimulatedCluster cluster;
     private World world;
     private Predicate<StoreId> overwhelmed = _ -> false;
+
+    @AfterEach
+    void enactMends() {
+        Mends.enact();
+    }
 
     @ParameterizedTest
     @EnumSource(names = {"METADATA", "IN_PLACE", "FORK", "GREEN"})
@@ -139,6 +146,18 @@ class RestartsTest implements Observer {
         settle();
     }
 
+    @Test
+    void duringAnUpgradeTheWriteItselfMakesARebuildBeginAgain() {
+        Mends.withhold();
+        start(Change.REBUILD.rehearsal(1, Setup.steady().atFeatureLevel(4)));
+        MigrationReport begun = beginAndOverwhelm(Change.REBUILD);
+
+        assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
+
+        assertThat(steps).anyMatch(Step.Requeue.class::isInstance).noneMatch(Step.FallBehind.class::isInstance);
+        settle();
+    }
+
     /** People ask for one when they do not trust the state that is there. */
     @Test
     void aFullRefreshReusesNothingWhenItBeginsAgain() {
@@ -232,7 +251,11 @@ class RestartsTest implements Observer {
     }
 
     private void start(Change change) {
-        rehearsal = change.rehearsal(1);
+        start(change.rehearsal(1));
+    }
+
+    private void start(Rehearsal started) {
+        rehearsal = started;
         cluster = rehearsal.cluster;
         world = rehearsal.world;
         world.watch(this);
@@ -254,7 +277,12 @@ class RestartsTest implements Observer {
                     "a frontier with its freeze",
                     Calm.PATIENCE,
                     () -> cluster.state().published().freeze().isPresent());
-            beginAgain(rehearsal.migration().id());
+            if (cluster.state()
+                    .shape()
+                    .filter(shape -> shape.featureLevel() >= 5)
+                    .isPresent()) {
+                beginAgain(rehearsal.migration().id());
+            }
         }
         var footprint = rehearsal.migration().footprint();
         overwhelmed = store -> !journal().running().isEmpty() && footprint.owns(store);

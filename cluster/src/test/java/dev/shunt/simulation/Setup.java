@@ -6,6 +6,7 @@ import dev.shunt.coordinator.term.Limits;
 import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.ClusterShape;
+import dev.shunt.topology.Format;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import java.time.Duration;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
  * @param slowestTask how long one task of the engine may take
  * @param longestThought how long a client may wait between its requests
  * @param encoding whether messages go through the codec
+ * @param featureLevel the highest that the nodes say they have, which is lower during an upgrade
  */
 record Setup(
         ClusterShape shape,
@@ -26,7 +28,8 @@ record Setup(
         Duration slowestTask,
         Duration longestThought,
         int orders,
-        boolean encoding) {
+        boolean encoding,
+        int featureLevel) {
 
     /** A fill takes many epochs and several checkpoints here, with writes in most of them. */
     static Setup steady() {
@@ -37,7 +40,8 @@ record Setup(
                 ofMillis(30),
                 ofMillis(400),
                 48,
-                false);
+                false,
+                Format.featureLevel());
     }
 
     Setup withNodes(int nodes) {
@@ -52,7 +56,8 @@ record Setup(
                 slowestTask,
                 longestThought,
                 orders,
-                encoding);
+                encoding,
+                featureLevel);
     }
 
     Setup withShards(int count) {
@@ -63,23 +68,28 @@ record Setup(
                 slowestTask,
                 longestThought,
                 orders,
-                encoding);
+                encoding,
+                featureLevel);
     }
 
     Setup withOrders(int count) {
-        return new Setup(shape, limits, hardware, slowestTask, longestThought, count, encoding);
+        return new Setup(shape, limits, hardware, slowestTask, longestThought, count, encoding, featureLevel);
     }
 
     Setup withSlowestTask(Duration other) {
-        return new Setup(shape, limits, hardware, other, longestThought, orders, encoding);
+        return new Setup(shape, limits, hardware, other, longestThought, orders, encoding, featureLevel);
+    }
+
+    Setup atFeatureLevel(int level) {
+        return new Setup(shape, limits, hardware, slowestTask, longestThought, orders, encoding, level);
     }
 
     Setup with(Limits other) {
-        return new Setup(shape, other, hardware, slowestTask, longestThought, orders, encoding);
+        return new Setup(shape, other, hardware, slowestTask, longestThought, orders, encoding, featureLevel);
     }
 
     Setup with(SimulatedReplicas.Hardware other) {
-        return new Setup(shape, limits, other, slowestTask, longestThought, orders, encoding);
+        return new Setup(shape, limits, other, slowestTask, longestThought, orders, encoding, featureLevel);
     }
 
     static Setup draw(World world) {
@@ -98,7 +108,8 @@ record Setup(
                 ofMillis(world.pick(List.of(5, 40, 100))),
                 ofMillis(nodes * world.pick(List.of(250L, 600L, 3_000L))),
                 world.between(4, 30),
-                world.chance(0.05));
+                world.chance(0.05),
+                Format.featureLevel());
     }
 
     private static ClusterShape shape(int nodes, int hosts, int shards) {

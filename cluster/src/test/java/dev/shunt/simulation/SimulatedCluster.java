@@ -34,7 +34,6 @@ import dev.shunt.simulation.world.SimulatedThread;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.ClusterShape;
-import dev.shunt.topology.Format;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
@@ -222,7 +221,7 @@ final class SimulatedCluster implements Observer {
                 ToWorker.SHAPE,
                 (_, offered) -> CompletableFuture.completedFuture(savedShapes.merge(
                         node, offered, (saved, _) -> offered.version() > saved.version() ? offered : saved)));
-        transport.serve(ToWorker.FEATURE_LEVEL, (_, _) -> CompletableFuture.completedFuture(Format.featureLevel()));
+        transport.serve(ToWorker.FEATURE_LEVEL, (_, _) -> CompletableFuture.completedFuture(setup.featureLevel()));
         Executor background = process.newPool(ofMillis(10));
         var replicas = new SimulatedReplicas(
                 world, () -> weather, process.newThread(), transport, disk(node), setup.hardware());
