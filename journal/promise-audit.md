@@ -1183,9 +1183,9 @@ We added what lay behind the most lost data and wrong answers. Each ran on three
 
 | Check | At `b213ac10` | At `19af1615` |
 |---|---|---|
-| `quitters` | **P2, P105:** all eight kinds of write landed on a later one (K2). **P60, P64:** a late change of role undid a revocation, and a woken coordinator served a revoked user (A4, A8) | Held |
-| `statements` | **P106** in 522 of 2,830 uses (S1, V2). **P19, P107:** 119 of 649 tokens were lost (N-H5). **P108** | Held |
-| `cuts`, which no longer excuses an end of one cut link | **P108:** lags of 19.8 and 19.0 s | Held, with 4.3 s |
+| `quitters` | **P2, P388:** all eight kinds of write landed on a later one (K2). **P60, P64:** a late change of role undid a revocation, and a woken coordinator served a revoked user (A4, A8) | Held |
+| `statements` | **P389** in 522 of 2,830 uses (S1, V2). **P19, P390:** 119 of 649 tokens were lost (N-H5). **P391** | Held |
+| `cuts`, which no longer excuses an end of one cut link | **P391:** lags of 19.8 and 19.0 s | Held, with 4.3 s |
 | `given_up_copy` (K2), `late_sources` (A6) | **Both broken** | Held |
 | `rolling`, which now also reads system tables and changes roles | Not run | **P80:** a change of roles got `40003` at a stop of the coordinator. That was a new bug |
 | `access`, `bad_block`, `bad_blocks`, `stopped_clock` | Not run | Held |

@@ -28,7 +28,7 @@ def registers(judge):
                     continue
                 standing = [write for write in named if not write["failed"]]
                 if judge.check(["P20"], standing, read["began"], f"{text}, of {named[0]['name']}, which failed"):
-                    judge.check(["P2", "P105"], any(superseded_at(write, writes) > read["began"] for write in standing), read["began"],
+                    judge.check(["P2", "P388"], any(superseded_at(write, writes) > read["began"] for write in standing), read["began"],
                                 f"{text}, of {standing[0]['name']}, which was over at {standing[0]['over']:.1f}, before a later write was sent")
 
 
@@ -37,7 +37,7 @@ def uses(judge):
     for use in judge.record.uses:
         widening = judge.record.widenings.get(use["column"], dict(began=NEVER, ended=NEVER))
         right = [use["old"]] * (use["began"] < widening["ended"]) + [use["new"]] * (use["ended"] > widening["began"])
-        judge.check(["P32", "P106"], use["got"] in right, use["began"], f"node {use['node']}: {use['name']} gave {use['got']}, and not {right}")
+        judge.check(["P32", "P389"], use["got"] in right, use["began"], f"node {use['node']}: {use['name']} gave {use['got']}, and not {right}")
 
 
 def baskets(judge):
@@ -53,4 +53,4 @@ def baskets(judge):
                 judge.check(["P20"], not taken[token] and not perhaps[token], entry["began"], text)
             else:
                 lost = entry["outcome"] == "acknowledged" and not taken[token] and not perhaps[token]
-                judge.check(["P19", "P107"], taken[token] <= 1 and not lost, entry["began"], text)
+                judge.check(["P19", "P390"], taken[token] <= 1 and not lost, entry["began"], text)

@@ -448,7 +448,7 @@ def cuts(stage):
         stage.aim()
         roles = stage.roles()
         ends = [roles[role], roles[2]]
-        with stage.fault(name, timing=["P108"]):
+        with stage.fault(name, timing=["P391"]):
             fleet.cut(ends[:1], ends[1:])
             sleep(18)
             fleet.mend()

@@ -171,7 +171,7 @@ def statements(stage):
         widen_under(f"pause {name}", [node], lambda: fleet.freeze(node), lambda: fleet.thaw(node), safety=["P7"] * (role == 0))
     if stage.isolated:
         leader, follower, _ = stage.roles()
-        widen_under("cut a follower from the coordinator", [], lambda: fleet.cut([leader], [follower]), fleet.mend, timing=["P108"])
+        widen_under("cut a follower from the coordinator", [], lambda: fleet.cut([leader], [follower]), fleet.mend, timing=["P391"])
     for how in (signal.SIGTERM, signal.SIGKILL):
         leader = stage.roles()[0]
         widen_under(f"{how.name} to the coordinator", [leader], lambda: fleet.kill(leader, how=how), lambda: fleet.start(leader))
