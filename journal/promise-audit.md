@@ -1187,8 +1187,10 @@ We added what lay behind the most lost data and wrong answers. Each ran on three
 | `statements` | **P389** in 522 of 2,830 uses (S1, V2). **P19, P390:** 119 of 649 tokens were lost (N-H5). **P391** | Held |
 | `cuts`, which no longer excuses an end of one cut link | **P391:** lags of 19.8 and 19.0 s | Held, with 4.3 s |
 | `given_up_copy` (K2), `late_sources` (A6) | **Both broken** | Held |
-| `rolling`, which now also reads system tables and changes roles | Not run | **P80:** a change of roles got `40003` at a stop of the coordinator. That was a new bug |
+| `rolling`, which now also reads system tables and changes roles | Not run | **P80:** a change of roles got `40003` at a stop of the coordinator. That was a [new bug](bugs/commands-failed-at-a-planned-stop.md) |
 | `access`, `bad_block`, `bad_blocks`, `stopped_clock` | Not run | Held |
 | `heavy`, as a rollback that was asked for must now give that reason | Not run | That held. **P3:** views were set aside for 64 s. A user's migration with `--cpu-share 3%` built them meanwhile, at that pace, and the judge counts only the cluster's own rebuilds |
 
 `self_check` blamed all 50 doctored records rightly. The check still has no rival `DELETE`s by key, tables without a key, or Debezium.
+
+At c87291b4, with that bug fixed and seed 52713, `rolling`, `quitters`, `statements`, `team`, `self_check`, `late_sources` and `given_up_copy` held.
