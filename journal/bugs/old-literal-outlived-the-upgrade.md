@@ -9,3 +9,11 @@
 **Fix.** What it remembers holds only under the same `Mends`. The normalizer goes by the identity of bound views, and so follows.
 
 **Test.** `MendedReadingTest`.
+
+## Two neighbours, from the same test
+| | Showed | Fix | Test |
+|---|---|---|---|
+| O4-3 | The new plan queued behind a hold on one such view, so all others kept the old meaning until the hold ended | The hold makes way once, as it does for views that are set aside, and is built again | `SemanticsTest.andOneThatAHoldEditsDoesNotWaitForThat` |
+| O4-4 | A write that was prepared at level 4 went on storing midnight | A statement is bound again when the `Mends` change | `StaleCatalogTest.oneThatWasPreparedBeforeTheMendsReadsItsLiteralsAgain` |
+
+**Left.** From the raise of the level until that migration has swapped, such a view has the old meaning, and says `fresh`.

@@ -165,6 +165,27 @@ class SemanticsTest {
     }
 
     @Test
+    void andOneThatAHoldEditsDoesNotWaitForThat() {
+        var rehearsal = new Rehearsal(1);
+        String text = "SELECT amount > 1 FROM orders";
+        GraphVersion right = addWrongly(text, "SELECT amount > 2 FROM orders", rehearsal);
+        var _ = rehearsal.cluster.operator.offerEdit(
+                List.of(extra(text)),
+                List.of(extra("SELECT amount > 3 FROM orders")),
+                new PlanOptions(false, false, false, Optional.empty()).holding(true));
+        rehearsal.world.runFor(Duration.ofSeconds(5));
+        long held = rehearsal.cluster.state().journal().lastMigration();
+        rehearsal.cluster.audits.migrations().expectOtherSemantics();
+
+        failOverFrom(new Semantics(OWN.version(), Zone.hashesOfRules()), rehearsal);
+        rehearsal.world.runFor(Duration.ofSeconds(30));
+
+        assertThat(pin(rehearsal).catalog().relations().get("extra"))
+                .isEqualTo(right.catalog().relations().get("extra"));
+        assertThat(rehearsal.cluster.state().journal().running(held)).isPresent();
+    }
+
+    @Test
     void oneWithoutStoresIsReadUntilThen() {
         var rehearsal = new Rehearsal(1);
         SimulatedCluster cluster = rehearsal.cluster;
@@ -277,9 +298,13 @@ class SemanticsTest {
                 .toList();
     }
 
+    private static SourceFile extra(String query) {
+        return new SourceFile("extra.sql", "CREATE MATERIALIZED VIEW extra AS %s;".formatted(query));
+    }
+
     private static Plan adding(String query, Journal journal) {
         var sources = new ArrayList<>(journal.live().sources());
-        sources.add(new SourceFile("extra.sql", "CREATE MATERIALIZED VIEW extra AS %s;".formatted(query)));
+        sources.add(extra(query));
         var options = new PlanOptions(false, false, false, Optional.empty());
         return new Planner().plan(journal.live(), sources, options, journal.firstFreeNumber());
     }

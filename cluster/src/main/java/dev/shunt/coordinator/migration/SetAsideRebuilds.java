@@ -110,7 +110,9 @@ public final class SetAsideRebuilds {
         if (requestsUnderWay == 0 && readersWait) {
             inTheWay(journal).ifPresent(this::putBehind);
         } else if (requestsUnderWay == 0) {
-            holdBeforeAnApply(journal, setAside).ifPresent(this::putBehind);
+            holdBeforeAnApply(journal, setAside)
+                    .or(() -> inTheWayOfReplanning(journal))
+                    .ifPresent(this::putBehind);
         }
         if (setAside.all().isEmpty()
                 || own.isPresent()
@@ -144,6 +146,16 @@ public final class SetAsideRebuilds {
                                 .isPresent())
                         .filter(running -> running.migration().hold() ? !running.swapped() : canWait(running, own)))
                 .findFirst();
+    }
+
+    /** Until the {@link Replanning} has run, views may have an old meaning of their text. It is tried again if it fails, so each makes way once. */
+    private Optional<RunningMigration> inTheWayOfReplanning(Journal journal) {
+        return term.ledger()
+                .semantics()
+                .filter(Step.AdoptSemantics::inheritsPlans)
+                .flatMap(_ -> inTheWay(journal))
+                .filter(running -> running.canBeRequeued()
+                        && !madeWay.contains(running.migration().id()));
     }
 
     /** The cluster tries failed views again and again, which is not worth a hold's work. A person who asks has probably mended them. */
@@ -187,7 +199,9 @@ public final class SetAsideRebuilds {
         long id = other.migration().id();
         madeWay.add(id);
         long now = term.loop().wallMillis();
-        String reason = "views that were set aside had to be built first";
+        String reason = term.ledger().setAside().all().isEmpty()
+                ? "views that another release had planned had to be built first"
+                : "views that were set aside had to be built first";
         Step step = other.canBeRequeued()
                 ? new Step.Requeue(id, "it begins again, because " + reason, now)
                 : new Step.RollBack(id, reason + "; apply it again", now);
