@@ -31,6 +31,9 @@ It also found that a promotion which did not fit, or met a failing row, rolled t
 
 A hold that begins again for any reason now remembers that it had been ready, so a failing row does not end it. That takes a field and a step at level 5. Each refused promotion for a failing row costs a whole build.
 
+A later independent test (model-run) promoted a hold that had been admitted on an empty table with `--cpu-share 25%`. It read 115 rows a second, and would have needed 35 minutes for what takes 0.5 s. It had kept its first pace,
+which on few rows is nearly all fixed cost. A hold that had been ready now keeps its share, and is paced anew from that.
+
 ## The row
 **Tried, and undone.** We lifted the limit on a row's time for changes that a person can cancel. On a real node, a view with a pattern of 30 s for one row then went live after 92 s.
 Beside a row that would have taken hours, a write showed within 0.04 s, and `cancel` freed the core.

@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Blocker;
+import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.database.CommitPoint;
@@ -349,17 +350,21 @@ public record Journal(
     Optional<Journal> requeue(Step.Requeue step, CommitPoint committed, long generation, boolean remembersHolds) {
         return running(step.migration()).filter(RunningMigration::canBeRequeued).map(current -> {
             Migration migration = current.migration();
+            Optional<HoldRebuild> holdRebuild = Optional.of(
+                            current.holdRebuild().orElse(HoldRebuild.TO_BE_HELD))
+                    .filter(_ -> remembersHolds && current.hasBeenHeld());
+            boolean isPacedAnew = holdRebuild.isPresent()
+                    && migration.options().budget().flatMap(Budget::cpuShare).isPresent();
             var restart = new Restart(
                     step.reason(),
                     step.awaitsAgreement(),
                     step.failedRehearsal(),
                     committed,
                     generation,
-                    migration.pacing().allowedRowsPerSecond(),
+                    migration.pacing().allowedRowsPerSecond().filter(_ -> !isPacedAnew),
                     migration.windowEndsAtMillis(),
                     current.holdLimit().filter(_ -> remembersHolds),
-                    Optional.of(current.holdRebuild().orElse(HoldRebuild.TO_BE_HELD))
-                            .filter(_ -> remembersHolds && current.hasBeenHeld()));
+                    holdRebuild);
             return with(without(current), queue.with(QueuedMigration.restarting(migration, restart)), history)
                     .withNumbersTaken(1);
         });

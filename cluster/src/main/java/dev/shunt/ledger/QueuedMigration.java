@@ -44,16 +44,14 @@ public record QueuedMigration(
         GraphVersion next = migration.plan().next();
         // A full refresh is right whatever was asked for, and reuse is not.
         boolean fullRefresh = migration.options().fullRefresh();
-        // Its share is in the restart. Its limits have been judged, and what was admitted is not stopped for passing
-        // them.
+        // Its limits have been judged, and what was admitted is not stopped for passing them.
+        // Its pace is in the restart. But a hold may have grown many times over, so its share gives it a new one.
+        Optional<Budget> share = restart.holdRebuild()
+                .flatMap(_ -> migration.options().budget())
+                .flatMap(Budget::cpuShare)
+                .map(Budget.UNLIMITED::withShare);
         var options = new PlanOptions(
-                fullRefresh,
-                false,
-                true,
-                Optional.empty(),
-                next.retainMillis(),
-                migration.hold(),
-                migration.rebuiltOnRequest());
+                fullRefresh, false, true, share, next.retainMillis(), migration.hold(), migration.rebuiltOnRequest());
         return new QueuedMigration(
                 migration.id(),
                 migration.submission(),

@@ -14,7 +14,7 @@ import java.util.Optional;
  * @param awaitsAgreement whether it must wait until all leaders of shards have the same semantics
  * @param after the end of the log then. It holds any write that was too much for the migration's stores
  * @param generation the first in which the shards have nothing of the earlier plan
- * @param allowedRowsPerSecond its share of the cluster, if it had one
+ * @param allowedRowsPerSecond its pace, if it had one and is not to get a new one
  * @param windowEndsAtMillis present if it had a window
  * @param holdLimit present if it is a hold that keeps its limit on disk
  * @param holdRebuild present if it is a hold that had been ready

@@ -161,6 +161,20 @@ class GrowingHoldTest implements Observer {
         assertThat(cluster.state().journal().live().catalog().relations()).containsKey("each_order");
     }
 
+    /** On few rows a pace is nearly all fixed cost. */
+    @Test
+    void itsPromotionIsPacedForTheRowsThatItHasNow() {
+        long held = hold(QUERY, Budget.ofDisk(LIMIT_BYTES).withShare(0.01));
+        double first = rehearsal.migration().pacing().allowedRowsPerSecond().orElseThrow();
+        beginAgain(held);
+        writeManyOrders();
+
+        assertThat(rehearsal.await(cluster.operator.promote(held)).phase()).isEqualTo(Phase.DONE);
+
+        assertThat(rehearsal.migration().pacing().allowedRowsPerSecond().orElseThrow())
+                .isGreaterThan(5 * first);
+    }
+
     private String refusalToPromote(long held) {
         for (int asked = 0; asked < 100; asked++) {
             var problem = rehearsal.await(cluster.operator.askToPromote(held)).problem();
@@ -270,13 +284,12 @@ class GrowingHoldTest implements Observer {
     }
 
     private long hold() {
-        return hold(QUERY);
+        return hold(QUERY, Budget.ofDisk(LIMIT_BYTES));
     }
 
-    private long hold(String query) {
+    private long hold(String query, Budget budget) {
         cluster.traffic.stop();
         rehearsal.world.runFor(ofSeconds(30));
-        var budget = new Budget(Optional.empty(), Optional.of(LIMIT_BYTES), Optional.empty(), Optional.empty());
         var options = new PlanOptions(false, false, false, Optional.of(budget)).holding(true);
         MigrationReport held = rehearsal.await(
                 cluster.operator.editInAView("each_order", query, options).thenCompose(cluster.operator::follow));
@@ -294,7 +307,7 @@ class GrowingHoldTest implements Observer {
     }
 
     private long holdAndWrite(String query) {
-        long held = hold(query);
+        long held = hold(query, Budget.ofDisk(LIMIT_BYTES));
         writeManyOrders();
         return held;
     }

@@ -117,7 +117,8 @@ public final class Starter {
                                 again.windowLeft(nowMillis, forecast.estimate().upperSeconds()))),
                 nowMillis,
                 restart.flatMap(Restart::holdLimit)
-                        .map(limit -> request.options().within(Budget.ofDisk(limit.diskBytes())))
+                        .map(limit -> request.options()
+                                .within(Budget.ofDisk(limit.diskBytes()).orElse(Admissions.budgetOf(request))))
                         .orElseGet(request::options),
                 Optional.of(planned.unrehearsed()).filter(views -> !views.isEmpty()),
                 planned.awaitsRehearsal(),
