@@ -14,6 +14,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [The baseline](baseline.md)
 - [Auditing the promises from outside](promise-audit.md)
 - [The referee under faults: every run](fault-runs.md)
+- [The promises that had been weakened](weakened-promises.md)
 - [Simulating the cluster](simulation.md)
 - [Fuzzing against PostgreSQL](fuzzing-against-postgresql.md)
 - [How the benchmark knows its answers are right](benchmark-checks.md)
