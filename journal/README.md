@@ -185,6 +185,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Counting and cancelling the work of queries](supervising-queries.md)
 - [Aggregates and top-N on the shards, and descending scans without a reverse iterator](queries-on-the-shards.md)
 - [Which rows may fail a view](which-rows-may-fail.md)
+- [A subquery carries its failure to the row that uses it](carried-failures.md)
 
 ## Bugs
 [bugs/README.md](bugs/README.md) has those of `b213ac10` and since, open and fixed. These are the earlier ones.

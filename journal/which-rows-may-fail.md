@@ -31,3 +31,5 @@ The checks of orders went, with about 650 lines.
 
 **What is left.** The refusal knows two forms, and is no proof. Kin of them that PostgreSQL probably answers under every plan still fall under the rule: the groups of a subquery that only an
 inequality ties, a correlated subquery behind a formula of the time, and a view that fits only without its guards. Such a view gives an error for a bad row, and never a wrong row.
+
+Option 2 was [built later](carried-failures.md), for subqueries alone. All nine forms now answer.

@@ -31,11 +31,10 @@ None of these has a test that is expected to fail, but for I4, D3, K49, K54 and 
 | K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it, and [a hold between two checkpoints](uncounted-key-passed-max-disk.md) |
 | K18, K25, K44 | Fixed in part. What is left has a test that is expected to fail |
 | K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, of which those of K34, K36 and K43 have tests. K30's delays and K34's report of 0 kB/s were never traced |
-| K12 | Not reached. It has a test that is expected to fail |
+| K12, T4, W4 | [Fixed in part](subquery-failed-for-unused-rows.md): all nine forms of T4 answer. Subqueries whose error cannot be carried without a product keep their guards, and an order that decides no row is still not evaluated |
 | K47, T7 | [Fixed for cores that have been measured](first-change-late-on-slow-cores.md). The rest, and T7's original input, are expected to fail |
 | K48 | [Tried](changes-that-fit-are-refused.md). Each way that we found would pass a budget |
 | O2-8, P2-5, R3-9 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, a small node refuses some long statements that it ran before, and [crowds on long rows wait for minutes](waiting-scans-kept-long-rows.md) |
-| T4 | Not reached |
 
 K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs. Nor is M10: a broken link may have led to a folder of definitions.
 Nor is it one that a plain `revert` is refused after a migration of only sources: it would otherwise undo an earlier migration than the history's last.
@@ -120,6 +119,7 @@ The promise that the views' time never goes back (P31) now has an exception, for
 ## Fixed
 Each file says what its fix cost, and what it left. The tables above list the remainders.
 
+- [`NOT IN` took a failing cast for NULL](not-in-hid-a-failure.md)
 - ["Update, or else insert" lost updates (N-H5)](missed-key-was-forgotten.md)
 - [A `COPY` of minutes took an admitted change past its window (K43)](load-passed-a-long-window.md)
 - [A change that began again passed its window (K44)](restart-passed-its-window.md)

@@ -13,8 +13,8 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.sql.StatementBinder;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.Postgres;
+import dev.shunt.value.Mends;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.sql.Connection;
@@ -26,6 +26,7 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -168,6 +169,9 @@ INSERT INTO cities VALUES (1, 'Bern', 'BE'), (2, 'Buchs', 'SG'), (3, 'Buchs', 'A
             "SELECT (SELECT count(*) FROM events e JOIN orders p ON p.id = e.ref::int WHERE e.id = c.id) FROM customers c",
             "SELECT id FROM customers c WHERE id IN (SELECT id FROM events WHERE id = c.id AND ref::int > 0)",
             "SELECT id FROM customers WHERE id NOT IN (SELECT id FROM events WHERE id < 3 OR ref::int > 0)",
+            "SELECT id FROM customers WHERE id NOT IN (SELECT coalesce(ref::int, 0) FROM events)",
+            "SELECT id IN (SELECT coalesce(ref::int, 0) FROM events) FROM customers",
+            "SELECT id FROM customers WHERE (id = 1) NOT IN (SELECT ref::int IS NULL FROM events)",
             "SELECT id IN (SELECT id + 2147483646 FROM events) FROM orders",
             "SELECT (SELECT (SELECT sum(ref::int) FROM events WHERE id = c.id) FROM orders) FROM customers c",
             "SELECT CASE WHEN now() - opened > INTERVAL '1 hour' THEN " + BAD_SUM + " END FROM events",
@@ -567,13 +571,13 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
 
     @ParameterizedTest
     @FieldSource("DECIDED_BY_THE_PLAN")
-    void aViewMayFailWhereOneOfPostgresPlansDoes(String query, String otherPlan) throws SQLException {
+    void aViewAnswersAlthoughOneOfPostgresPlansFails(String query, String otherPlan) throws SQLException {
         try (Connection postgres = loaded();
                 var rig = new PlannerRig(postgres, graph(query))) {
-            Postgres.query(postgres, query);
+            var expected = Postgres.query(postgres, query);
             Postgres.execute(postgres, otherPlan);
             assertThatThrownBy(() -> Postgres.query(postgres, query)).hasMessageContaining("invalid input syntax");
-            assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("invalid input syntax");
+            assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(expected);
 
             rig.mirror("UPDATE events SET ref = '7'");
             assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
@@ -581,9 +585,6 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A view fails for a row that its result does not use, where PostgreSQL's usual plans answer",
-            withExceptions = BrokenPromise.class)
     void thoseViewsAnswerAsPostgresDoesByDefault() throws SQLException {
         var failed = new ArrayList<String>();
         for (Arguments each : DECIDED_BY_THE_PLAN) {
@@ -603,6 +604,102 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
         promised(() -> assertThat(failed).isEmpty());
     }
 
+    /** Each with a write that makes some row use what fails. */
+    static final List<Arguments> CARRIED = List.of(
+            arguments(
+                    "SELECT " + BAD_SUM + " FROM customers c, orders o WHERE c.id > o.id",
+                    "INSERT INTO orders VALUES (0, 1, '1')"),
+            arguments(
+                    "SELECT n FROM orders o, customers c, LATERAL (SELECT ref::int AS n FROM events WHERE id = c.id ORDER BY 1 LIMIT 1) s WHERE c.id = o.id - 6 AND n > 0",
+                    "INSERT INTO orders VALUES (8, 2, '1')"),
+            arguments(
+                    "SELECT n FROM events e, " + BY_BAD_KEY + ", orders o WHERE o.customer >= e.id",
+                    "UPDATE orders SET customer = 2"),
+            arguments(
+                    "SELECT n FROM customers c, LATERAL (SELECT sum(ref::int) AS n FROM events WHERE id = c.id) s, orders o WHERE o.customer = c.id",
+                    "UPDATE orders SET customer = 2"),
+            arguments(
+                    "WITH w AS (SELECT id, (SELECT sum(ref::int) FROM events WHERE id = c.id) AS n FROM customers c) SELECT n FROM w JOIN orders o ON o.customer = w.id",
+                    "UPDATE orders SET customer = 2"),
+            arguments(
+                    "SELECT CASE WHEN id = 1 THEN n END FROM (SELECT id, (SELECT max(ref::int) FROM events WHERE id = c.id) AS n FROM customers c) q",
+                    "UPDATE events SET ref = 'none'"),
+            arguments(
+                    "SELECT (SELECT sum(c.id + " + BAD_SUM + ") FROM customers c WHERE c.id > o.id) FROM orders o",
+                    "INSERT INTO orders VALUES (0, 1, '1')"),
+            arguments(
+                    "SELECT c.id FROM customers c, orders o WHERE c.id > o.id AND c.id + o.id NOT IN (SELECT id FROM events WHERE id < 3 OR ref::int > 0)",
+                    "INSERT INTO orders VALUES (0, 1, '1')"),
+            arguments(
+                    "SELECT CASE WHEN now() - opened < id * INTERVAL '1 hour' THEN (SELECT count(*) FROM events WHERE ref::int > 0) END FROM events",
+                    "UPDATE events SET opened = '2999-01-01' WHERE id = 1"));
+
+    @ParameterizedTest
+    @FieldSource("CARRIED")
+    void aSubqueryFailsAViewJustWhileARowUsesIt(String query, String use) throws SQLException {
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
+
+            rig.mirror(use);
+            assertThatThrownBy(() -> Postgres.query(postgres, query)).hasMessageContaining("invalid input syntax");
+            for (String read : List.of("v", "(" + query + ") AS written")) {
+                assertThatThrownBy(() -> rig.read(read))
+                        .hasMessageContaining("invalid input syntax for type integer: \"none\"")
+                        .isInstanceOfSatisfying(
+                                SqlException.class,
+                                error -> assertThat(error.state().code()).isEqualTo("22P02"));
+            }
+
+            rig.mirror("UPDATE events SET ref = '7'");
+            assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
+        }
+    }
+
+    /** As a coordinator does once the level is raised, with the planner that it had before. */
+    @ParameterizedTest
+    @FieldSource("CARRIED")
+    void suchAViewKeepsItsGuardsUntilFeatureLevelFive(String query) throws SQLException {
+        Mends.withhold();
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("invalid input syntax");
+            assertThat(rig.live().toString()).doesNotContain("UNLESS_FAILED");
+
+            Mends.enact();
+            Plan again = rig.begin(graph(query), PlannerRig.FULL_REFRESH);
+            rig.fill();
+            rig.swap(again);
+
+            assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
+        }
+    }
+
+    private static final String NOT_CARRIED =
+            "A subquery fails a view for a row that its result does not use, where its error is not carried";
+
+    @Test
+    @ExpectedToFail(value = NOT_CARRIED, withExceptions = SqlException.class)
+    void theOwnKeyOfASubqueryOfNoRowsFailsNothing() throws SQLException {
+        rowsThatAreLeftOutFailNothing("SELECT (SELECT count(*) FROM events WHERE ref::int = n.id) FROM nothing n");
+    }
+
+    @Test
+    @ExpectedToFail(value = NOT_CARRIED, withExceptions = SqlException.class)
+    void aJoinFurtherOutGuardsAnUncorrelatedSubquery() throws SQLException {
+        rowsThatAreLeftOutFailNothing("WITH w AS (SELECT id, CASE WHEN id = 2 THEN " + BAD_SUM
+                + " END AS n FROM customers) SELECT n FROM w JOIN orders o ON o.customer = w.id");
+    }
+
+    @Test
+    @ExpectedToFail(value = NOT_CARRIED, withExceptions = SqlException.class)
+    void aJoinFurtherOutGuardsASubqueryThatGivesAKey() throws SQLException {
+        rowsThatAreLeftOutFailNothing("""
+WITH w AS (SELECT id, (SELECT max(ref::int) FROM events WHERE id = c.id) AS n FROM customers c)
+SELECT (SELECT code FROM orders WHERE id = n) FROM w JOIN orders o ON o.customer = w.id
+""");
+    }
+
     /** Each has a place for a subquery that no row uses, and that we found no plan of PostgreSQL's to compute. */
     static final List<String> OUT_OF_THE_GUARDS_REACH = List.of(
             IntStream.range(0, 7)
@@ -615,7 +712,15 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
 
     @ParameterizedTest
     @FieldSource("OUT_OF_THE_GUARDS_REACH")
-    void aNewViewIsRefusedIfItCouldFailWhereNoneOfThemDoes(String form) throws SQLException {
+    void aSubqueryOutOfTheGuardsReachFailsNothing(String form) throws SQLException {
+        planAsNew(new Planner(), form.formatted(BAD_SUM));
+        rowsThatAreLeftOutFailNothing(form.formatted(BAD_SUM));
+    }
+
+    @ParameterizedTest
+    @FieldSource("OUT_OF_THE_GUARDS_REACH")
+    void belowFeatureLevelFiveSuchAViewIsRefusedIfItIsNew(String form) throws SQLException {
+        Mends.withhold();
         String query = form.formatted(BAD_SUM);
         var planner = new Planner();
         // One that is live still loads, and having read it does not let a new one pass.
@@ -681,6 +786,21 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
     }
 
     @Test
+    @ExpectedToFail(
+            value = "A subquery's order is not computed for the rows that a join drops",
+            withExceptions = AssertionError.class)
+    void aSubquerysOrderCanFailForARowThatAJoinDrops() throws SQLException {
+        aFailureIsNotTakenForNull("SELECT kind FROM " + BADLY_ORDERED + " JOIN orders o ON o.customer = q.id");
+    }
+
+    @Test
+    @ExpectedToFail(value = "An order that decides no row is not computed", withExceptions = AssertionError.class)
+    void anOrderBehindAFormulaOfTheTimeCanFail() throws SQLException {
+        aFailureIsNotTakenForNull(
+                "SELECT id FROM events WHERE now() - opened > id * INTERVAL '1 hour' ORDER BY ref::int");
+    }
+
+    @Test
     void aTextThatIsTooLongIsNotTakenForNull() throws SQLException {
         try (Connection postgres = loaded();
                 var rig = new PlannerRig(postgres, graph("SELECT length(string_agg(city, ',')) FROM customers"))) {
@@ -743,6 +863,11 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
 
             assertThat(group.errorFor("v").state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
         }
+    }
+
+    @AfterEach
+    void enactMends() {
+        Mends.enact();
     }
 
     private static Connection loaded() throws SQLException {

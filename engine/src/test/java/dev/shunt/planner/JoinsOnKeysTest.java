@@ -210,6 +210,22 @@ CREATE MATERIALIZED VIEW below AS SELECT * FROM v WHERE id = depot
 """);
     }
 
+    /** The write is to one side of a join that is made on read, or changes a subquery's count of rows and no error. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT p.id, (SELECT sum(name::int) FROM depots) FROM routes r, parcels p WHERE r.id >= p.id",
+                "SELECT r.id, (SELECT sum(name::int) FROM depots) FROM routes r, parcels p WHERE r.id <= p.id",
+                "SELECT (SELECT max(name::int) FROM depots WHERE id = r.depot) FROM parcels p, routes r WHERE p.id < r.id",
+                "SELECT p.id FROM parcels p, routes r WHERE p.id < r.id AND (SELECT max(name::int) FROM depots WHERE id = p.route) IS NULL",
+                "SELECT sum(n) FROM (SELECT (SELECT count(code::int) FROM parcels WHERE id = r.depot + 1) AS n FROM routes r) q",
+                "SELECT sum(n) FROM (SELECT (SELECT count(*) FROM parcels WHERE id = r.code::int) AS n FROM routes r) q",
+                "SELECT sum(n) FROM (SELECT (SELECT count(*) FROM parcels WHERE firm = r.firm AND id = r.code::int) AS n FROM routes r) q"
+            })
+    void norForTheErrorThatASubqueryCarries(String query) throws SQLException {
+        oneWriteReadsNoWholeTable(query);
+    }
+
     @ParameterizedTest
     @FieldSource("QUERIES")
     void noProductIsStoredOrWorkedThrough(String query) throws SQLException {

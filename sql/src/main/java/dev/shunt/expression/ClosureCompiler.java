@@ -13,6 +13,7 @@ import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.Type;
 import it.unimi.dsi.fastutil.HashCommon;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -115,6 +116,23 @@ record ClosureCompiler(boolean lenient) {
             } catch (SqlException failure) {
                 return failure.state().name() + ":" + failure.getMessage();
             }
+        };
+    }
+
+    static Evaluator unlessFailed(Operands operands) {
+        Evaluator error = operands.get(0);
+        Evaluator value = operands.get(1);
+        return row -> {
+            if (error.evaluate(row) instanceof String text) {
+                // A rehearsal tries any text in its place.
+                throw Arrays.stream(SqlState.values())
+                        .filter(state -> text.startsWith(state.name() + ":"))
+                        .findFirst()
+                        .map(state -> new SqlException(
+                                state, text.substring(state.name().length() + 1)))
+                        .orElseGet(() -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, text));
+            }
+            return value.evaluate(row);
         };
     }
 

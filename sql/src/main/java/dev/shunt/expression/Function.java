@@ -22,6 +22,7 @@ import dev.shunt.expression.builtin.Transcendentals;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Interval;
 import dev.shunt.value.Numerics;
+import dev.shunt.value.Since;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
 import dev.shunt.value.Zone;
@@ -422,6 +423,12 @@ public enum Function {
             .takesNulls()
             .neverFails()
             .inBatches(FailureKernel::of)),
+    /** Takes a text from FAILURE_OF and a value, and fails with that error unless the text is NULL. */
+    @Since(5)
+    UNLESS_FAILED(unnamed()
+            .typedBy(SpecialForms::unlessFailed)
+            .by(ClosureCompiler::unlessFailed)
+            .takesNulls()),
     /** Fails, for the name of a setting that was not found. It stands beside the settings, so no shard computes it. */
     UNKNOWN_SETTING(unnamed().takes("text -> text").by(o -> o.unary(SpecialForms::unknownSetting))),
     /** See {@link Home}. The key's columns follow the argument that is listed here. */

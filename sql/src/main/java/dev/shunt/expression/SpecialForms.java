@@ -39,6 +39,11 @@ final class SpecialForms {
         return new Call(Function.SINGLE_VALUE, known, known.getLast().type());
     }
 
+    static Expression unlessFailed(Typing typing, List<Expression> arguments) {
+        List<Expression> known = typing.known(arguments);
+        return new Call(Function.UNLESS_FAILED, known, known.getLast().type());
+    }
+
     static Object unknownSetting(Object name) {
         throw new SqlException(SqlState.UNDEFINED_OBJECT, "unrecognized configuration parameter \"" + name + '"');
     }

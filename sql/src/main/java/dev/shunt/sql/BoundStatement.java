@@ -14,6 +14,8 @@ import java.util.Optional;
  * <p>New rows are complete, with defaults and assignment casts applied. NOT NULL is left to whoever writes them.
  */
 public sealed interface BoundStatement {
+    Relation rows();
+
     /** The type of each parameter, as declared or inferred; never UNKNOWN. */
     List<Type> parameterTypes();
 

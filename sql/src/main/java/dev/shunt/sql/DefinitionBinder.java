@@ -41,16 +41,25 @@ final class DefinitionBinder {
     }
 
     /** A view that is live or restored must load, also in a form that a new one may not have. */
-    BoundView view(Definition.View view, boolean isNew, Subqueries subqueries) {
-        environment.binding().enterView(view.name().text(), subqueries);
-        BoundQuery query = QueryBinder.bind(view.query(), environment).renamed(view.columns());
+    static BoundView view(Definition.View view, boolean isNew, Subqueries subqueries, Schema schema, Zone zone) {
+        record Attempt(BoundQuery query, Optional<SourceError> needlessFailure) {}
+        Attempt chosen = new SubqueryChoice<>(
+                        () -> Binding.ofDefinition(schema, zone),
+                        binding -> {
+                            binding.enterView(view.name().text());
+                            return new Attempt(
+                                    QueryBinder.bind(view.query(), Environment.of(binding)), binding.needlessFailure());
+                        },
+                        attempt -> attempt.query.relation())
+                .bind(subqueries);
+        BoundQuery query = chosen.query.renamed(view.columns());
         if (query.names().isEmpty()) {
             throw SourceError.unsupported(query.offset(), "a view without columns");
         }
         requireDistinct(query.names().stream()
                 .map(name -> new Name(query.offset(), name))
                 .toList());
-        Optional<SourceError> needless = environment.binding().needlessFailure();
+        Optional<SourceError> needless = chosen.needlessFailure;
         if (isNew && needless.isPresent()) {
             throw needless.get();
         }

@@ -132,18 +132,6 @@ public final class GraphReader {
         return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings), List.copyOf(grants));
     }
 
-    /** Guards make a view larger. One that fits only without them may be live, and must go on loading. */
-    private BoundView withinLimits(Definition.View view, boolean isNew, Schema schema, Zone zone) {
-        try {
-            return new DefinitionBinder(schema, zone).view(view, isNew, subqueries);
-        } catch (SourceError error) {
-            if (error.state() != SqlState.LIMIT_EXCEEDED || subqueries.compareTo(Subqueries.UNGUARDED) >= 0) {
-                throw error;
-            }
-            return new DefinitionBinder(schema, zone).view(view, isNew, Subqueries.UNGUARDED);
-        }
-    }
-
     /** Binding stops at a view's first error, and cannot begin if an input has one. Unknown functions are reported even so. */
     private Optional<BoundView> bind(
             Declaration declaration,
@@ -156,7 +144,9 @@ public final class GraphReader {
                 ? Optional.empty()
                 : Optional.ofNullable(boundViews.get(context))
                         .filter(known -> !(isNew && known.isRefusedIfNew()))
-                        .or(() -> errors.attempt(declaration, () -> withinLimits(view, isNew, schema, context.zone)));
+                        .or(() -> errors.attempt(
+                                declaration,
+                                () -> DefinitionBinder.view(view, isNew, subqueries, schema, context.zone)));
         if (bound.isEmpty()) {
             view.functions().stream()
                     .filter(name -> !FunctionNames.isSupported(name.text()))

@@ -12,7 +12,6 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.sql.bind.Binding;
 import dev.shunt.sql.bind.Environment;
 import dev.shunt.sql.bind.QueryBinder;
-import dev.shunt.sql.bind.Subqueries;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.Name;
@@ -41,7 +40,7 @@ final class IndexBinder {
         this.index = index;
         this.schema = schema;
         environment = Environment.of(Binding.ofDefinition(schema, zone));
-        environment.binding().enterView(index.name().text(), Subqueries.GUARDED);
+        environment.binding().enterView(index.name().text());
         relation = index.relation().name().text();
         available = schema.fields(relation).orElseThrow();
     }

@@ -6,6 +6,7 @@ import dev.shunt.sql.bind.Binding;
 import dev.shunt.sql.bind.BoundQuery;
 import dev.shunt.sql.bind.Environment;
 import dev.shunt.sql.bind.QueryBinder;
+import dev.shunt.sql.bind.Subqueries;
 import dev.shunt.sql.parse.StatementParser;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
@@ -42,13 +43,11 @@ public final class StatementBinder {
             String sql, Schema schema, Typing typing, List<Type> declared, Binding.Execution execution) {
         try {
             Statement statement = StatementParser.parse(sql);
-            BoundStatement bound =
-                    withinLimits(statement, () -> Binding.ofStatement(schema, typing, declared, execution));
+            BoundStatement bound = bind(statement, () -> Binding.ofStatement(schema, typing, declared, execution));
             // A parameter may have been met before the use that gave it a type.
             return bound.parameterTypes().equals(declared)
                     ? bound
-                    : withinLimits(
-                            statement, () -> Binding.ofStatement(schema, typing, bound.parameterTypes(), execution));
+                    : bind(statement, () -> Binding.ofStatement(schema, typing, bound.parameterTypes(), execution));
         } catch (SourceError error) {
             throw located(error, sql);
         }
@@ -68,16 +67,9 @@ public final class StatementBinder {
         return new LocatedException(error.state(), error.getMessage(), sql.codePointCount(0, error.offset()) + 1);
     }
 
-    /** Guards on subqueries make a statement larger, and must not be why it is refused. */
-    private static BoundStatement withinLimits(Statement statement, Supplier<Binding> binding) {
-        try {
-            return bind(statement, binding.get());
-        } catch (SourceError error) {
-            if (error.state() != SqlState.LIMIT_EXCEEDED) {
-                throw error;
-            }
-            return bind(statement, binding.get().unguarded());
-        }
+    private static BoundStatement bind(Statement statement, Supplier<Binding> fresh) {
+        return new SubqueryChoice<>(fresh, binding -> bind(statement, binding), BoundStatement::rows)
+                .bind(Subqueries.GUARDED);
     }
 
     private static BoundStatement bind(Statement statement, Binding binding) {

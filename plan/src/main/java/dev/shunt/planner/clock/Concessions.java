@@ -28,6 +28,7 @@ final class Concessions {
 
     private static final List<Step> STEPS = List.of(
             new Step(Subqueries.CARRYING_FAILURES, true),
+            new Step(Subqueries.KEEPING_WITNESSES, true),
             new Step(Subqueries.UNGUARDED, true),
             new Step(Subqueries.UNGUARDED, false),
             new Step(Subqueries.UNORDERED, false));

@@ -15,6 +15,7 @@ import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -66,6 +67,35 @@ final class PendingConditions {
         return parts.stream()
                 .map(part -> whole.part(part, List.of()).trimmed().rows())
                 .toList();
+    }
+
+    /**
+     * The same rows, with the part that a condition reads stored by itself, or any part if it reads none. Where the condition leaves
+     * that empty, a write to another part meets nothing. In an index that is shared with the view, it would meet all rows.
+     */
+    static NormalRelation withPartSealed(NormalRelation relation, Term condition) {
+        var whole = new PendingConditions(Draft.safe(relation), (_, _) -> {});
+        var others = new LinkedHashSet<>(relation.rows().instances());
+        others.removeIf(PendingConditions::isSingleRow);
+        Set<Instance> read = manyRowsIn(condition);
+        if (read.isEmpty()) {
+            others.stream().findFirst().ifPresent(read::add);
+        }
+        Set<Instance> own = whole.joinedWith(read, Set.of());
+        others.removeAll(own);
+        if (others.isEmpty()) {
+            return relation;
+        }
+        List<Term> terms = Lists.concatenate(List.of(whole.between(own, others)), relation.columns());
+        Map<Boolean, List<Term>> leaves = leavesIn(others, terms);
+        NormalRelation pairs = Joins.product(
+                GraphNormalizer.sealed(whole.part(own, leaves.get(false))),
+                whole.part(others, leaves.get(true)).trimmed());
+        List<Term> seen = Lists.concatenate(leaves.get(false), leaves.get(true));
+        List<Term> restated = terms.stream()
+                .map(term -> Terms.replaceLeaves(term, leaf -> pairs.columns().get(seen.indexOf(leaf))))
+                .toList();
+        return pairs.with(restated.subList(1, restated.size())).where(restated.getFirst());
     }
 
     /**
@@ -172,15 +202,8 @@ final class PendingConditions {
 
     /** The rows of one side that have a match in the other by the conditions applied so far, with one column. */
     private NormalRelation withMatchIn(Set<Instance> own, Term column, Set<Instance> opposite) {
-        Set<Instance> both = new HashSet<>(own);
-        both.addAll(opposite);
-        Term between = Terms.and(conjunctsWithin(both).stream()
-                .filter(link -> !own.containsAll(manyRowsIn(link)) && !opposite.containsAll(manyRowsIn(link)))
-                .toList());
-        Map<Boolean, List<Term>> leaves = Terms.leaves(between).stream()
-                .collect(Collectors.partitioningBy(
-                        leaf -> opposite.contains(leaf.instance()),
-                        Collectors.mapping(Term.class::cast, Collectors.toList())));
+        Term between = between(own, opposite);
+        Map<Boolean, List<Term>> leaves = leavesIn(opposite, List.of(between));
         List<Term> left = Lists.concatenate(List.of(column), leaves.get(false));
         List<Term> seen = Lists.concatenate(left, leaves.get(true));
         NormalRelation matched = Joins.attach(
@@ -189,6 +212,23 @@ final class PendingConditions {
                 Draft.safe(part(opposite, leaves.get(true)).trimmed()),
                 Terms.toExpression(between, leaf -> new Expression.Column(seen.indexOf(leaf), leaf.type())));
         return matched.with(matched.columns().subList(0, 1));
+    }
+
+    /** What the conditions applied so far say of the two sides together, and of neither alone. */
+    private Term between(Set<Instance> own, Set<Instance> opposite) {
+        Set<Instance> both = new HashSet<>(own);
+        both.addAll(opposite);
+        return Terms.and(conjunctsWithin(both).stream()
+                .filter(link -> !own.containsAll(manyRowsIn(link)) && !opposite.containsAll(manyRowsIn(link)))
+                .toList());
+    }
+
+    /** The terms' leaves, by whether they are of these instances. */
+    private static Map<Boolean, List<Term>> leavesIn(Set<Instance> instances, List<Term> terms) {
+        return Terms.leaves(terms).stream()
+                .collect(Collectors.partitioningBy(
+                        leaf -> instances.contains(leaf.instance()),
+                        Collectors.mapping(Term.class::cast, Collectors.toList())));
     }
 
     private NormalRelation part(Set<Instance> instances, List<Term> columns) {

@@ -379,6 +379,13 @@ final class ViewNormalizer {
         Term term = term(expression, input);
         if (Risks.canFail(expression, input)) {
             note(input.block().rows(), term);
+            if (term instanceof Term.Literal
+                    && expression instanceof Expression.Call test
+                    && test.function() == Function.IS_NULL) {
+                // The answer is known, as for coalesce(ref::int, 0). But it is by its count of NULLs that IN has its
+                // failures.
+                var _ = evaluate(test.argument(0), input);
+            }
         }
         return term;
     }
@@ -397,8 +404,13 @@ final class ViewNormalizer {
             Rows watched = rows.conditions().stream().anyMatch(Terms::usesClock) && Risks.failsOnlyInJson(culprit)
                     ? rows.keeping(condition -> !Terms.usesClock(condition))
                     : rows;
-            hazards.add(new Hazard(
-                    watched.supplying(List.of(culprit)), Terms.call(Function.FAILURE_OF, Type.TEXT, culprit)));
+            CarriedErrors.narrowed(new NormalRelation(watched.supplying(List.of(culprit)), List.of(culprit)))
+                    .forEach(part -> hazards.add(new Hazard(
+                            part.rows(),
+                            Terms.call(
+                                    Function.FAILURE_OF,
+                                    Type.TEXT,
+                                    part.columns().getFirst()))));
         }
     }
 

@@ -100,7 +100,7 @@ public final class Facts {
         return switch (call.function()) {
             case COALESCE, GREATEST, LEAST -> call.arguments();
             case NULLIF -> List.of(call.argument(0));
-            case SINGLE_VALUE -> List.of(call.argument(1));
+            case SINGLE_VALUE, UNLESS_FAILED -> List.of(call.argument(1));
             case CASE ->
                 IntStream.range(0, count)
                         .filter(position -> position % 2 == 1 || position == count - 1)

@@ -6,6 +6,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Typing;
 import dev.shunt.expression.logic.Facts;
+import dev.shunt.sql.decorrelate.Carrying;
 import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.decorrelate.StandIns;
 import dev.shunt.sql.syntax.SourceError;
@@ -15,6 +16,7 @@ import dev.shunt.value.Zone;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Supplier;
 
 /** What all parts of one statement or definition share while it is bound. */
@@ -32,6 +34,7 @@ public final class Binding {
     private Optional<String> view = Optional.empty();
     private Optional<SourceError> needlessFailure = Optional.empty();
     private Subqueries subqueries = Subqueries.GUARDED;
+    private Carrying carrying = new Carrying(Set.of());
 
     private Binding(Schema schema, Typing typing, Parameters parameters, Optional<Execution> execution) {
         this.schema = schema;
@@ -66,14 +69,22 @@ public final class Binding {
     }
 
     /** From here on the clock may be used, as it may not in a table's definition. */
-    public void enterView(String name, Subqueries way) {
+    public void enterView(String name) {
         view = Optional.of(name);
-        subqueries = way;
     }
 
-    public Binding unguarded() {
-        subqueries = Subqueries.UNGUARDED;
+    public Binding with(Subqueries way) {
+        subqueries = way;
         return this;
+    }
+
+    public Binding carrying(Set<Carrying.Kind> kinds) {
+        carrying = new Carrying(kinds);
+        return this;
+    }
+
+    public Carrying carrying() {
+        return carrying;
     }
 
     Subqueries subqueries() {
@@ -86,7 +97,8 @@ public final class Binding {
         return new RelationBuilder(
                 start,
                 guarded,
-                subqueries == Subqueries.CARRYING_FAILURES,
+                subqueries == Subqueries.KEEPING_WITNESSES,
+                carrying,
                 guarded && isDefinition()
                         ? Optional.of(new StandIns(schema, this::newOuterReference))
                         : Optional.empty());

@@ -53,7 +53,10 @@ public final class FromBinder {
                                 : table.in(environment.binding().schema()));
             case From.Invoked invoked -> function(invoked, lateral);
             case From.Derived derived ->
-                aliased(QueryBinder.bind(derived.query(), derived.lateral() ? lateral : environment), derived.alias());
+                aliased(
+                        QueryBinder.bindSource(
+                                derived.query(), derived.lateral(), derived.lateral() ? lateral : environment),
+                        derived.alias());
             case From.Join join -> join(bind(join.left(), lateral), join, lateral);
             case From.AliasedJoin(From join, From.Alias alias) -> {
                 FromClause inner = bind(join, lateral);
@@ -69,6 +72,8 @@ public final class FromBinder {
     private FromClause join(FromClause left, From.Join join, Environment lateral) {
         var leftScope = new SelectScope(lateral, left);
         FromClause right = bind(join.right(), leftScope.forSubqueries());
+        Binding binding = environment.binding();
+        List.of(left, right).forEach(side -> binding.carrying().noteReaderOf(side.relation(), binding.isDefinition()));
         return new JoinBinder(environment, join, left, right).bind(leftScope.meanings(right.relation()));
     }
 

@@ -17,6 +17,7 @@ import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
+import dev.shunt.sql.decorrelate.Carrying;
 import dev.shunt.sql.decorrelate.PostponedLateral;
 import dev.shunt.sql.decorrelate.RelationBuilder;
 import dev.shunt.sql.decorrelate.Relations;
@@ -320,6 +321,10 @@ public final class Pipeline {
             }
         }
         var used = new ArrayList<>(conditions);
+        if (carriesAllFailures() && nested.inputs().stream().noneMatch(Facts::canFail)) {
+            // The others still save work.
+            used.removeIf(rows::readsAddedColumn);
+        }
         if (used.stream().anyMatch(rows::readsAddedColumn) && ++chainedGuards > MOST_CHAINED_GUARDS) {
             used.removeIf(rows::readsAddedColumn);
             noteUnguarded(nested, "behind so many others that decide whether it is used");
@@ -330,7 +335,7 @@ public final class Pipeline {
     }
 
     private void noteUnguarded(Deferred.Nested nested, String place) {
-        if (Relations.expressions(nested.query()).anyMatch(Facts::canFailOnBadInput)) {
+        if (!carriesAllFailures() && Relations.canFailOnBadInput(nested.query())) {
             block.binding().noteNeedlessFailure(block.firstMentionOf(nested), place);
         }
     }
@@ -445,6 +450,10 @@ public final class Pipeline {
                 && (Relations.canFail(nested.query())
                         || (nested instanceof Deferred.Any any && Facts.canFail(any.test()))
                         || nested.inputs().stream().anyMatch(Facts::canFail));
+    }
+
+    private boolean carriesAllFailures() {
+        return rows.carrying().covers(Carrying.Kind.ALL_VALUES);
     }
 
     private boolean hasSubquery(Expression expression) {

@@ -23,6 +23,11 @@ public final class QueryBinder {
         return bindUnsettled(query, environment).settled(environment.binding());
     }
 
+    /** A query in FROM or WITH. */
+    static BoundQuery bindSource(Query query, boolean lateral, Environment environment) {
+        return environment.binding().carrying().withinFrom(lateral, () -> bind(query, environment));
+    }
+
     /** Leaves bare literals UNKNOWN, for a caller that knows what type it wants. */
     public static BoundQuery bindUnsettled(Query query, Environment outer) {
         Environment environment = declare(query.with(), outer);
@@ -50,7 +55,7 @@ public final class QueryBinder {
                         "WITH query name \"" + name.text() + "\" specified more than once");
             }
             environment = environment.with(
-                    name.text(), bind(table.query(), environment).renamed(table.columns()));
+                    name.text(), bindSource(table.query(), false, environment).renamed(table.columns()));
         }
         return environment;
     }

@@ -5,10 +5,12 @@ package dev.shunt.sql.bind;
  * which is what counts in a view whose state would otherwise change every second.
  */
 public enum Subqueries {
-    /** They are computed only for the outer rows that use them, and hand on their order. */
+    /** They are computed only for the outer rows that use them, or else carry their failures to those, and hand on their order. */
     GUARDED,
-    /** They are computed for all rows, but a simple argument of an aggregate fails only where the result is used. */
+    /** They are computed for all rows, and fail only where the result is used. It takes feature level 5. */
     CARRYING_FAILURES,
+    /** The same, but only for a simple argument of an aggregate. */
+    KEEPING_WITNESSES,
     /** They may be computed, and fail, for rows that nothing uses. */
     UNGUARDED,
     /** And their ORDER BY counts only for their own LIMIT. No view is run so; it shows whether only the order needs the time. */

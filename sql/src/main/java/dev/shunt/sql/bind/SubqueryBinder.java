@@ -82,6 +82,6 @@ final class SubqueryBinder {
     }
 
     private BoundQuery bind(Query query) {
-        return QueryBinder.bind(query, block.forSubqueries());
+        return block.binding().carrying().withinValue(() -> QueryBinder.bind(query, block.forSubqueries()));
     }
 }

@@ -1,99 +1,98 @@
 package dev.shunt.sql.decorrelate;
 
 import dev.shunt.algebra.AggregateCall;
-import dev.shunt.algebra.AggregateCall.Kind;
 import dev.shunt.algebra.Relation;
-import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
-import dev.shunt.expression.Expression.Column;
-import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.Type;
-import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
-import java.util.function.BiFunction;
 
 /**
- * Lets a subquery's aggregate fail where its value is used, and not where it is computed, so that it needs no guard. Each group
- * keeps one of the values on which the argument fails, and whatever reads the result evaluates the argument for that again.
+ * Lets a subquery fail where an outer row uses its value, and not where it is computed. It becomes one subquery that cannot fail,
+ * and one more for each {@linkplain FailingRows place} where it could, which gives the error for the outer row or else NULL.
+ *
+ * <pre>
+ * (SELECT sum(ref::int) FROM events WHERE id &lt; o.id)
+ *
+ * unless_failed((SELECT min(failure_of(ref::int)) FROM events WHERE id &lt; o.id AND failure_of(ref::int) IS NOT NULL),
+ *               (SELECT sum(ref::int, or NULL if that fails) FROM events WHERE id &lt; o.id))
+ * </pre>
+ *
+ * <p>Safety: if no place fails for an outer row, the first subquery has put nothing in the place of a value that counts, and so is
+ * right. If one does, the whole is a formula that fails, and is watched like any other over the rows that reach it.
  */
 final class CarriedFailures {
     private CarriedFailures() {}
 
-    /** The calls' results. {@code attach} computes aggregates over a relation. */
-    static List<Expression> of(
-            Relation relation,
-            List<AggregateCall> calls,
-            BiFunction<Relation, List<AggregateCall>, List<Expression>> attach) {
-        if (relation instanceof Relation.Project(Relation input, List<Expression> columns)) {
-            List<AggregateCall> below = calls.stream()
-                    .map(call -> call.rewrite(value -> Expressions.substitute(value, columns)))
-                    .toList();
-            if (below.stream().anyMatch(call -> culpritOf(call, input).isPresent())) {
-                return of(input, below, attach);
-            }
-        }
-        var computed = new ArrayList<>(calls);
-        for (int index = 0; index < calls.size(); index++) {
-            AggregateCall call = calls.get(index);
-            Optional<Column> culprit = culpritOf(call, relation);
-            if (culprit.isPresent()) {
-                Expression safe = Expressions.unlessItFails(call.argument());
-                computed.set(index, new AggregateCall(call.kind(), safe, call.distinct(), call.filter(), call.type()));
-                computed.addAll(countAndWitness(call, culprit.get()));
-            }
-        }
-        List<Expression> results = attach.apply(relation, List.copyOf(computed));
-        var values = new ArrayList<>(results.subList(0, calls.size()));
-        for (int index = 0, next = calls.size(); index < calls.size(); index++) {
-            if (culpritOf(calls.get(index), relation).isPresent()) {
-                Expression argument = calls.get(index).argument();
-                values.set(
-                        index, unlessAnyFailed(values.get(index), argument, results.get(next), results.get(next + 1)));
-                next += 2;
-            }
-        }
-        return values;
+    /** The same rows wherever nothing fails. */
+    static Relation withoutFailures(Relation query) {
+        return query.rewrite(CarriedFailures::withoutFailures);
     }
 
-    /** The one column on which it depends whether the argument fails. Of several, the least values could be of different rows. */
-    private static Optional<Column> culpritOf(AggregateCall call, Relation input) {
-        List<Expression> read = Relations.leaves(call.argument())
-                .filter(leaf -> !(leaf instanceof Constant))
-                .distinct()
-                .toList();
-        return read.size() == 1
-                        && read.getFirst() instanceof Column column
-                        && (column.type().kind().textual()
-                                || column.type().kind().integral())
-                        && Facts.canFail(call.argument())
-                        && !Clock.isIn(call.argument())
-                        && !Relations.canFailOver(input, column)
-                ? Optional.of(column)
-                : Optional.empty();
+    /** Equalities stay such, as they may be the keys of a join. */
+    static Expression withoutFailures(Expression expression) {
+        Expression bare = withoutCarried(expression);
+        if (!(bare instanceof Call call) || !Facts.canFail(call)) {
+            return bare;
+        }
+        return call.function() == Function.AND || isEquality(call)
+                ? withArguments(
+                        call,
+                        call.arguments().stream()
+                                .map(CarriedFailures::withoutFailures)
+                                .toList())
+                : Expressions.unlessItFails(call);
     }
 
-    /** The count is needed as the witness may be NULL. */
-    private static List<AggregateCall> countAndWitness(AggregateCall call, Column culprit) {
-        Expression succeeds = TypedCalls.isNull(new Call(Function.FAILURE_OF, List.of(call.argument()), Type.TEXT));
-        Expression fails = Expressions.and(List.of(call.filter(), Expressions.not(succeeds)));
-        return List.of(
-                new AggregateCall(Kind.COUNT, Expression.ONE, false, fails, Type.BIGINT),
-                new AggregateCall(Kind.MIN, culprit, false, fails, culprit.type()));
+    /** The least error of a place's rows, so that all nodes name the same one. For an error of the outer row, NULL if it has no rows. */
+    static AggregateCall leastOf(FailingRows.Place place) {
+        return least(place.isOfOuterRow() ? Expression.ONE : place.error());
     }
 
-    private static Expression unlessAnyFailed(
-            Expression value, Expression argument, Expression count, Expression witness) {
-        Expression again = Expressions.replaceLeaves(argument, leaf -> leaf instanceof Column ? witness : leaf);
-        Expression someFailed = TypedCalls.test(Function.GREATER, count, new Constant(0L, Type.BIGINT));
-        // The test only has to evaluate it. The planner would answer one such as IS NULL by itself, where it can.
-        Expression hash = new Call(Function.HASH, List.of(again), Type.BIGINT);
-        Expression failing =
-                TypedCalls.onlyIf(TypedCalls.test(Function.EQUAL, hash, new Constant(0L, Type.BIGINT)), value);
-        return new Call(Function.CASE, List.of(someFailed, failing, value), value.type());
+    static AggregateCall least(Expression value) {
+        return new AggregateCall(AggregateCall.Kind.MIN, value, false, Expression.TRUE, value.type());
+    }
+
+    /** The value, unless one of the errors is not NULL. */
+    static Expression unlessFailed(List<Expression> errors, Expression value) {
+        return errors.isEmpty()
+                ? value
+                : new Call(Function.UNLESS_FAILED, List.of(firstOf(errors), value), value.type());
+    }
+
+    /** The same as this call of SINGLE_VALUE, in a form that an enclosing subquery can carry. */
+    static Expression singleValue(Call checked) {
+        var count = new Call(Function.SINGLE_VALUE, List.of(checked.argument(0), Expression.TRUE), Type.BOOLEAN);
+        return unlessFailed(List.of(TypedCalls.failureOf(count)), checked.argument(1));
+    }
+
+    static Expression firstOf(List<Expression> errors) {
+        return errors.size() == 1 ? errors.getFirst() : new Call(Function.COALESCE, List.copyOf(errors), Type.TEXT);
+    }
+
+    static boolean isEquality(Expression condition) {
+        return condition instanceof Call call
+                && (call.function() == Function.EQUAL || call.function() == Function.NOT_DISTINCT);
+    }
+
+    /** Then the rows of a subquery do not depend on the errors of those within it. */
+    private static Expression withoutCarried(Expression expression) {
+        if (!(expression instanceof Call call) || call.function() == Function.FAILURE_OF || !Facts.canFail(call)) {
+            return expression;
+        }
+        return call.function() == Function.UNLESS_FAILED
+                ? withoutCarried(call.argument(1))
+                : withArguments(
+                        call,
+                        call.arguments().stream()
+                                .map(CarriedFailures::withoutCarried)
+                                .toList());
+    }
+
+    private static Call withArguments(Call call, List<Expression> arguments) {
+        return new Call(call.function(), arguments, call.type());
     }
 }

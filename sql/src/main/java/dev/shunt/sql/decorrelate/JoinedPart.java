@@ -118,7 +118,7 @@ final class JoinedPart {
                 || (join.isOnDemand() && join.condition().equals(Expression.TRUE));
     }
 
-    private static boolean isSingleRow(Relation relation) {
+    static boolean isSingleRow(Relation relation) {
         return relation instanceof Relation.Aggregate total && total.keys().isEmpty();
     }
 

@@ -111,7 +111,8 @@ public final class LateralInputs {
             Relation left = marked(
                     new Relation.Filter(below, comesFirst ? condition : TimeGuards.unlessFalse(condition, input)));
             Relation right = replaced(join.right(), mark, left);
-            if (right != join.right()) {
+            // A mark on the right is that of a left join which stands for an inner one. No key sinks through it later.
+            if (right != join.right() || isMark(right)) {
                 return over(join, replaced(join.left(), mark, left), right);
             }
         }
@@ -148,6 +149,10 @@ public final class LateralInputs {
 
     static boolean isMark(Relation relation) {
         return relation instanceof Relation.Filter filter && filter.condition().equals(Expression.TRUE);
+    }
+
+    static boolean isIn(Relation from) {
+        return Relations.operators(from).stream().anyMatch(LateralInputs::isMark);
     }
 
     private static boolean canBeNarrowed(Relation relation) {

@@ -275,6 +275,7 @@ final class Lifter {
 
     private static boolean takesOneRow(Expression expression) {
         return expression instanceof Expression.Call call
+                && call.function() != Function.UNLESS_FAILED
                 && (call.function() == Function.SINGLE_VALUE
                         || call.arguments().stream().anyMatch(Lifter::takesOneRow));
     }

@@ -18,7 +18,8 @@ import java.util.stream.IntStream;
 /** A relation being built. Columns are only ever added at its end, so expressions over it stay valid as it grows. */
 public final class RelationBuilder {
     private final boolean guardsSubqueries;
-    private final boolean carriesFailures;
+    private final boolean keepsWitnesses;
+    private final Carrying carrying;
     private final Optional<StandIns> standIns;
     private Relation current;
 
@@ -30,11 +31,16 @@ public final class RelationBuilder {
 
     /**
      * @param guardsSubqueries whether subqueries are kept from the rows that nothing uses, which takes more state in a view
-     * @param carriesFailures whether they use {@link CarriedFailures} instead
+     * @param keepsWitnesses whether they use {@link FailureWitnesses} instead
      */
     public RelationBuilder(
-            Relation start, boolean guardsSubqueries, boolean carriesFailures, Optional<StandIns> standIns) {
-        this.carriesFailures = carriesFailures;
+            Relation start,
+            boolean guardsSubqueries,
+            boolean keepsWitnesses,
+            Carrying carrying,
+            Optional<StandIns> standIns) {
+        this.keepsWitnesses = keepsWitnesses;
+        this.carrying = carrying;
         this.guardsSubqueries = guardsSubqueries;
         this.standIns = standIns;
         replace(start);
@@ -44,8 +50,12 @@ public final class RelationBuilder {
         return guardsSubqueries;
     }
 
-    boolean carriesFailures() {
-        return carriesFailures;
+    boolean keepsWitnesses() {
+        return keepsWitnesses;
+    }
+
+    public Carrying carrying() {
+        return carrying;
     }
 
     Optional<StandIns> standIns() {
@@ -70,6 +80,13 @@ public final class RelationBuilder {
                 ? TimeGuards.addedTo(LateralInputs.narrowed(current, conditions), conditions)
                 : current;
         replace(Relations.filter(narrowed, conditions));
+        if (carrying.hasFailingLateral() && LateralInputs.isIn(current) && hasUntiedTables()) {
+            carrying.want(Carrying.Kind.LATERALS);
+        }
+    }
+
+    boolean hasUntiedTables() {
+        return new TiedTables(current).parts() > 1;
     }
 
     public Expression addRank(RankKind kind, List<Expression> partition, List<SortKey> order) {

@@ -69,6 +69,10 @@ public final class Relations {
         return expressions(root).anyMatch(Facts::canFail);
     }
 
+    public static boolean canFailOnBadInput(Relation root) {
+        return expressions(root).anyMatch(Facts::canFailOnBadInput);
+    }
+
     /** Those of all its operators. */
     public static Stream<Expression> expressions(Relation root) {
         return operators(root).stream().flatMap(relation -> relation.expressions().stream());

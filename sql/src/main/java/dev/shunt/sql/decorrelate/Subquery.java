@@ -11,12 +11,14 @@ import dev.shunt.expression.Expression.Parameter;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Joins one subquery to the rows that enclose it. Methods that return an expression add the columns that it needs and
@@ -64,7 +66,8 @@ public final class Subquery {
         Expression value = Relations.columns(query).getFirst();
         List<Expression> countAndValue =
                 attach(query, call(Kind.COUNT, Expression.ONE, Type.BIGINT), extreme(false, value));
-        return new Call(Function.SINGLE_VALUE, countAndValue, value.type());
+        var checked = new Call(Function.SINGLE_VALUE, countAndValue, value.type());
+        return enclosing.carrying().coversValue(carries(query)) ? CarriedFailures.singleValue(checked) : checked;
     }
 
     public Expression exists() {
@@ -72,20 +75,36 @@ public final class Subquery {
     }
 
     public Expression any(Expression test) {
+        if (carriesSearch()) {
+            // As one, or a match would decide it although the rows that are searched fail.
+            Expression value =
+                    new Subquery(enclosing, CarriedFailures.withoutFailures(query), meanings, needed).any(test);
+            return CarriedFailures.unlessFailed(errorsOf(query, () -> {}), value);
+        }
         Expression matched = extremeMatches(test).orElseGet(() -> exists(new Relation.Filter(searched(test), test)));
         return Expressions.or(List.of(matched, Expressions.and(List.of(undecided(test), UNKNOWN_TRUTH))));
     }
 
     /** Keeps the rows for which EXISTS has the wanted value. */
     public void keepExists(boolean wanted) {
-        keepExists(isPlain(query) ? query : asked(), wanted);
+        if (isPlain(query)) {
+            keepExists(query, wanted);
+        } else if (carries(query)) {
+            keep(exists(), wanted);
+        } else {
+            keepExists(asked(), wanted);
+        }
     }
 
     /** Keeps the rows for which ANY has the wanted value, and is not NULL. */
     public void keepAny(Expression test, boolean wanted) {
+        if ((!isPlain(query) || !wanted) && carriesSearch()) {
+            keep(any(test), wanted);
+            return;
+        }
         Optional<Expression> matched = extremeMatches(test);
         if (matched.isPresent()) {
-            enclosing.keep(List.of(wanted ? matched.get() : Expressions.not(matched.get())));
+            keep(matched.get(), wanted);
         } else if (!wanted && failsApart(test)) {
             // First, as the rows that have a match ask for the subquery too.
             enclosing.keep(List.of(Expressions.not(undecided(test))));
@@ -97,6 +116,46 @@ public final class Subquery {
         if (!wanted) {
             enclosing.keep(List.of(Expressions.not(undecided(test))));
         }
+    }
+
+    private void keep(Expression condition, boolean wanted) {
+        enclosing.keep(List.of(wanted ? condition : Expressions.not(condition)));
+    }
+
+    /** Whether the query, or an aggregate over it, carries its failures in place of a guard. */
+    private boolean carries(Relation part) {
+        if (!Relations.canFail(part)) {
+            return false;
+        }
+        boolean fallsShort = Relations.canFailOnBadInput(part) && guardFallsShort(part);
+        if (fallsShort) {
+            enclosing.carrying().want(Carrying.Kind.VALUES);
+        }
+        return enclosing.carrying().coversValue(fallsShort);
+    }
+
+    /** ANY finds its rows by the test. Its errors cannot, so they need a key of their own. */
+    private boolean carriesSearch() {
+        boolean carries = carries(query);
+        if (carries && isTiedWithoutKey(query)) {
+            throw new Carrying.Declined();
+        }
+        return carries;
+    }
+
+    private boolean isTiedWithoutKey(Relation part) {
+        Correlation correlation = correlation(part);
+        return !correlation.references().isEmpty() && !Keyed.findsRowsByKey(part, correlation);
+    }
+
+    /** A guard follows only equalities, between the enclosing tables and from those to the subquery, and no LATERAL join in that. */
+    private boolean guardFallsShort(Relation part) {
+        Correlation correlation = correlation(part);
+        return enclosing.hasUntiedTables()
+                || (!correlation.references().isEmpty()
+                        && (enclosing.carrying().awaitsReader()
+                                || !Keyed.findsRowsByKey(part, correlation)
+                                || LateralInputs.isIn(part)));
     }
 
     /** PostgreSQL makes a join of such an EXISTS, and then its plan decides on which rows it fails. */
@@ -160,6 +219,13 @@ public final class Subquery {
 
     /** An INNER or LEFT join with a LATERAL subquery. The condition sees the enclosing columns, then the subquery's. */
     public void joinLaterally(JoinKind kind, Expression condition) {
+        if (Relations.canFailOnBadInput(query) && !FailingRows.failsOnlyAtItsTop(query)) {
+            enclosing.carrying().noteFailingLateral();
+            if (enclosing.carrying().covers(Carrying.Kind.LATERALS)) {
+                joinCarryingFailures(kind, condition);
+                return;
+            }
+        }
         var lifter = new Lifter(correlation(query));
         Lifted lifted = lifter.materialized(lifter.lift(
                 asking().map(asking -> askedLaterally(asking, lifter)).orElse(query)));
@@ -169,6 +235,86 @@ public final class Subquery {
         enclosing.replace(Relations.firstColumns(joined, width + Relations.width(query)));
     }
 
+    /** A left row for which the subquery fails is kept, so that it fails unless a later condition or join drops it. */
+    private void joinCarryingFailures(JoinKind kind, Expression condition) {
+        Correlation correlation = correlation(query);
+        // As an inner join it may be all that ties its tables together, or be made on read without any key.
+        if (new TiedTables(enclosing.relation()).partsOf(correlation.values()) > 1
+                || !Keyed.findsRowsByKey(query, correlation)
+                || hasSubquery(query)) {
+            throw new Carrying.Declined();
+        }
+        List<Expression> columns = new ArrayList<>(Relations.columns(enclosing.relation()));
+        // Each join has a mark of its own, by which the WHERE will reach the outer values that it reads.
+        Runnable mark = () -> enclosing.replace(LateralInputs.marked(enclosing.relation()));
+        List<Expression> errors = errorsOf(query, mark);
+        if (errors.isEmpty()) {
+            throw new Carrying.Declined();
+        }
+        mark.run();
+        int width = enclosing.width();
+        List<Expression> own = Relations.shift(Relations.columns(query), width);
+        var conditions = new ArrayList<Expression>();
+        if (kind == JoinKind.LEFT) {
+            conditions.add(Expressions.substitute(condition, Lists.concatenate(columns, own)));
+        }
+        var lifter = new Lifter(correlation(query));
+        Lifted lifted = lifter.materialized(lifter.lift(new Relation.Project(
+                CarriedFailures.withoutFailures(query),
+                Lists.concatenate(Relations.columns(query), List.of(Expression.TRUE)))));
+        conditions.addFirst(overEnclosingRow(lifted.conditionAfter(width)));
+        enclosing.addColumns(JoinKind.LEFT, LateralInputs.marked(lifted.rows()), Expressions.and(conditions));
+        Expression matched = new Expression.Column(width + own.size(), Type.BOOLEAN);
+        enclosing.keep(
+                List.of(CarriedFailures.unlessFailed(errors, kind == JoinKind.LEFT ? Expression.TRUE : matched)));
+        own.forEach(column -> columns.add(CarriedFailures.unlessFailed(errors, column)));
+        enclosing.replace(Relations.filter(
+                new Relation.Project(enclosing.relation(), columns),
+                kind == JoinKind.LEFT ? List.of() : List.of(condition)));
+    }
+
+    /** Or else a join with some groups. The guard of the query around it narrows such a one too. */
+    private static boolean hasSubquery(Relation query) {
+        return Relations.operators(query).stream()
+                .anyMatch(operator -> operator instanceof Relation.Join join
+                        && (!join.kind().keepsRightColumns() || join.right() instanceof Relation.Aggregate));
+    }
+
+    /** Adds, for each place where the relation can fail, the error that it has for the enclosing row. */
+    private List<Expression> errorsOf(Relation relation, Runnable beforeEachJoin) {
+        Optional<List<FailingRows.Place>> places = FailingRows.of(relation);
+        // Only its guard keeps a subquery that refers past the enclosing query, or has no key, from meeting all rows of
+        // that.
+        boolean refersFurtherOut = Relations.parameters(relation).stream()
+                .anyMatch(parameter -> parameter.index() < 0 && !meanings.containsKey(parameter));
+        if (places.isEmpty()
+                || refersFurtherOut
+                || enclosing.carrying().isInLateral()
+                || (enclosing.carrying().isNarrowedFromOutside() && isTiedWithoutKey(relation))) {
+            throw new Carrying.Declined();
+        }
+        var errors = new ArrayList<Expression>();
+        for (FailingRows.Place place : places.get()) {
+            if (place.rows().equals(Relations.ONE_EMPTY_ROW)) {
+                errors.add(overEnclosingRow(place.error()));
+                continue;
+            }
+            beforeEachJoin.run();
+            // An error may be looked for with more values than the rows have, so it need not read a product of their
+            // tables.
+            UnaryOperator<Correlation> widened =
+                    enclosing.hasUntiedTables() ? Correlation::withoutProduct : UnaryOperator.identity();
+            Expression found = attach(place.rows(), List.of(CarriedFailures.leastOf(place)), widened)
+                    .getFirst();
+            errors.add(
+                    place.isOfOuterRow()
+                            ? TypedCalls.onlyIf(
+                                    Expressions.not(TypedCalls.isNull(found)), overEnclosingRow(place.error()))
+                            : found);
+        }
+        return errors;
+    }
+
     private Relation askedLaterally(Correlation asking, Lifter lifter) {
         if (Relations.reads(lifter.materialized(lifter.lift(query)).rows(), asking.enclosing())) {
             // It computes its keys from that reading of the left side in any case.
@@ -176,6 +322,9 @@ public final class Subquery {
         }
         if (!JoinedPart.hasProduct(enclosing.relation())) {
             return AskedRows.of(query, asking, this::checkKeysLaterally);
+        }
+        if (enclosing.carrying().hasFailingLateral()) {
+            enclosing.carrying().want(Carrying.Kind.LATERALS);
         }
         // The WHERE that joins the tables may need one that comes later, so a guard must not be the first to read their
         // product.
@@ -189,6 +338,7 @@ public final class Subquery {
 
     private void checkKeysLaterally(Relation keys, Expression condition) {
         Expression matches = whereNeeded(Expressions.shift(condition, enclosing.width()));
+        enclosing.carrying().noteCheckedKey();
         enclosing.replace(LateralInputs.checked(enclosing.relation(), keys, matches));
     }
 
@@ -196,8 +346,7 @@ public final class Subquery {
         Correlation correlation = correlation(relation);
         if (correlation.references().isEmpty()) {
             // Through an aggregate, a change reaches the enclosing rows only when the answer flips.
-            Expression exists = exists(relation);
-            enclosing.keep(List.of(wanted ? exists : Expressions.not(exists)));
+            keep(exists(relation), wanted);
             return;
         }
         Lifted lifted = new Lifter(correlation).lift(relation);
@@ -266,12 +415,25 @@ public final class Subquery {
 
     /** Adds aggregates over the relation's rows for each enclosing row. */
     private List<Expression> attach(Relation relation, AggregateCall... calls) {
-        return enclosing.carriesFailures()
-                ? CarriedFailures.of(relation, List.of(calls), this::attach)
+        var aggregate = new Relation.Aggregate(relation, List.of(), List.of(calls));
+        if (carries(aggregate)) {
+            var safe = (Relation.Aggregate) CarriedFailures.withoutFailures(aggregate);
+            List<Expression> values = attach(safe.input(), safe.calls());
+            List<Expression> errors = errorsOf(aggregate, () -> {});
+            return values.stream()
+                    .map(value -> CarriedFailures.unlessFailed(errors, value))
+                    .toList();
+        }
+        return enclosing.keepsWitnesses()
+                ? FailureWitnesses.of(relation, List.of(calls), this::attach)
                 : attach(relation, List.of(calls));
     }
 
     private List<Expression> attach(Relation relation, List<AggregateCall> calls) {
+        return attach(relation, calls, UnaryOperator.identity());
+    }
+
+    private List<Expression> attach(Relation relation, List<AggregateCall> calls, UnaryOperator<Correlation> widened) {
         var aggregate = new Relation.Aggregate(relation, List.of(), calls);
         Correlation correlation = correlation(aggregate);
         boolean onDemand = enclosing.guardsSubqueries() && Relations.canFail(aggregate);
@@ -284,7 +446,7 @@ public final class Subquery {
                     onDemand ? JoinKind.LEFT : JoinKind.INNER, aggregate, onDemand ? needed : Expression.TRUE);
             return Relations.shift(Relations.columns(aggregate), width);
         }
-        Correlation asking = correlation.ofValue(needed, enclosing);
+        Correlation asking = widened.apply(correlation.ofValue(needed, enclosing));
         if (onDemand && asking.guardsFailures()) {
             aggregate = (Relation.Aggregate) AskedRows.besideLifter(aggregate, asking, this::checkKeys);
         }

@@ -19,6 +19,10 @@ final class TypedCalls {
         return test(Function.IS_NULL, value);
     }
 
+    static Expression failureOf(Expression value) {
+        return new Call(Function.FAILURE_OF, List.of(value), Type.TEXT);
+    }
+
     static Expression coalesce(Expression value, Expression otherwise) {
         return new Call(Function.COALESCE, List.of(value, otherwise), value.type());
     }
