@@ -20,4 +20,10 @@ It costs a write of every row, where the copy wrote only those that differ. `Wid
 
 None of these was built. `SecondCopyTest.noTransactionThatHasRewrittenTheOneShowsInTheOtherBeforeTheCopy` guards against the first two.
 
-**Not reached: Kafka sources,** after a widened column or an added table. Those could go on, with a second reader beside the first.
+**Fixed: a widened column of a Kafka source without a `connector`.** `TopicFill` reads the topic beside the stream, as it does for a new column, and then writes all rows that differ in one commit. The stream waits only for that scan and commit.
+Until then the source's record keeps the old rounding, so a later run, or an earlier release, reads the topic again. At any stop meanwhile, as for a row whose record is gone, the run falls back on the old way, which costs a second reading.
+`KafkaSourceIT.theOtherTablesGoOnMeanwhileAndARunThatEndsForgetsNothing` shows it. On a real node with 900,000 records and a kill in the middle, the other table grew in every second of the reading, and all values changed at once.
+A stream that is over 3 s behind gets all the time, so the fill waits for it to catch up.
+
+**Open: a source with a `connector`.** The same fill would not do there. The comparison with the origin would stop at each rounded value meanwhile, and a table that is read again must be compared before it lands, which
+needs the stream to stand at the reading's place. An added table also needs its transactions counted. We did not build that.

@@ -43,6 +43,7 @@ class KafkaSourceIT {
             CREATE TABLE growing (id INT PRIMARY KEY);
             CREATE TABLE expiring (id INT PRIMARY KEY);
             CREATE TABLE narrow (id INT PRIMARY KEY, amount SMALLINT);
+            CREATE TABLE tolls (id INT PRIMARY KEY, toll NUMERIC(9, 1)); CREATE TABLE gates (id INT PRIMARY KEY);
             CREATE TABLE rounding (id INT PRIMARY KEY, rate NUMERIC(9, 1), fee NUMERIC(7, 1));
             CREATE TABLE seated (seat INT PRIMARY KEY, id INT);
             CREATE TABLE orders (id INT PRIMARY KEY, customer INT);
@@ -254,6 +255,38 @@ class KafkaSourceIT {
         rig.awaitRows("SELECT rate FROM rounding ORDER BY id", "1.2300", "2.3456");
         rig.awaitRows("SELECT place FROM rejects WHERE place LIKE '% of rounding'", "row (1) of rounding");
         rig.query("DELETE FROM rejects WHERE place LIKE '% of rounding' RETURNING place");
+    }
+
+    @Test
+    void theOtherTablesGoOnMeanwhileAndARunThatEndsForgetsNothing() throws Exception {
+        broker.createTopic("tolls", 1);
+        broker.createTopic("gates", 1);
+        send("tolls", "1", "{\"id\": 1, \"toll\": 1.25}");
+        send("tolls", "2", "{\"id\": 2, \"toll\": 2.25}");
+        var both = new SourceSpec(
+                Map.of("tolls", "tolls", "gates", "gates"),
+                Optional.empty(),
+                Optional.empty(),
+                SourceRig.topic(broker, "tolls", Format.JSON, Optional.empty()).kafka());
+        rig.declare(Map.of("source", both));
+        rig.awaitRows("SELECT toll FROM tolls ORDER BY id", "1.3", "2.3");
+        rig.declare(Map.of());
+        // Without its first record, the table cannot be read again to the end.
+        broker.deleteRecordsBefore("tolls", 1);
+        broker.configure("tolls", Map.of("cleanup.policy", "compact"));
+        edit("toll NUMERIC(9, 1)", "toll NUMERIC(10, 2)");
+        send("gates", "1", "{\"id\": 1}");
+
+        rig.declare(Map.of("source", both));
+
+        rig.await("source", State.STOPPED, "row (1) of tolls: it is no longer in the topic");
+        rig.awaitRows("TABLE gates", "1");
+        rig.awaitRows("SELECT toll FROM tolls ORDER BY id", "1.30", "2.30");
+        rig.declare(Map.of());
+        send("tolls", "1", "{\"id\": 1, \"toll\": 1.25}");
+        rig.declare(Map.of("source", both));
+        rig.awaitRows("SELECT toll FROM tolls ORDER BY id", "1.25", "2.25");
+        rig.await("source", State.STREAMING, "");
     }
 
     @Test

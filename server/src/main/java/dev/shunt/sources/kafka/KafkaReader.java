@@ -1,6 +1,7 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.compare.BytesAs;
 import dev.shunt.sources.compare.OriginTables;
 import dev.shunt.sources.sink.FillPace;
@@ -39,15 +40,9 @@ public final class KafkaReader {
     /** Ends only by throwing. */
     public static void run(SourceSpec.Kafka spec, Sink sink, FillPace pace) {
         try {
-            Clients.with(spec, sink.name(), clients -> {
-                try (var fills = new TopicFills(spec, sink, clients.admin(), pace)) {
-                    if (spec.followsOnlyTopics()) {
-                        new TopicReader(spec, clients, sink, fills).follow();
-                    } else {
-                        new OriginReader(spec, clients, sink, fills).follow();
-                    }
-                }
-            });
+            follow(spec, sink, pace, true);
+            sink.abandonFills();
+            follow(spec, sink, pace, false);
         } catch (RetriableException | InterruptException e) {
             throw Halt.retrying("Kafka: " + e.getMessage());
         } catch (KafkaException e) {
@@ -56,6 +51,25 @@ public final class KafkaReader {
             // What follows may wait, and the run's end is noticed without this.
             var _ = Thread.interrupted();
         }
+    }
+
+    /** Returns only if it has stopped while it filled rounded values. Reading the topics again may get further, or tell better why not. */
+    private static void follow(SourceSpec.Kafka spec, Sink sink, FillPace pace, boolean fillsRounded) {
+        Clients.with(spec, sink.name(), clients -> {
+            try (var fills = new TopicFills(spec, sink, clients.admin(), pace, fillsRounded)) {
+                try {
+                    if (spec.followsOnlyTopics()) {
+                        new TopicReader(spec, clients, sink, fills).follow();
+                    } else {
+                        new OriginReader(spec, clients, sink, fills).follow();
+                    }
+                } catch (Halt halt) {
+                    if (halt.state() != State.STOPPED || !fills.hasRounded()) {
+                        throw halt;
+                    }
+                }
+            }
+        });
     }
 
     /** Makes the requests that a run begins with, and lands nothing. */

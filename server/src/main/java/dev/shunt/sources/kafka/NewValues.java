@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** By key, what a topic's records so far say of its table's hidden columns. It stops the run at a row for which they do not. */
+/** By key, what a topic's records so far say of some of its table's columns. It stops the run at a row for which they do not. */
 final class NewValues implements UnfilledRows, AutoCloseable {
     private static final byte[] UNKNOWN = {};
     private static final byte[] WRITTEN = RowCodec.encode(new Object[0]);
@@ -37,11 +37,16 @@ final class NewValues implements UnfilledRows, AutoCloseable {
     private final Map<Integer, Repeats> repeats = new HashMap<>();
 
     NewValues(
-            SourceSpec.Kafka spec, Target target, Offsets position, boolean isCompacted, Supplier<ScratchMap> scratch) {
+            SourceSpec.Kafka spec,
+            Target target,
+            List<Integer> columns,
+            Offsets position,
+            boolean isCompacted,
+            Supplier<ScratchMap> scratch) {
         this.target = target;
         this.isCompacted = isCompacted;
         Offsets.Topic topic = position.tables().get(target.id());
-        columns = target.hiddenColumns();
+        this.columns = columns;
         values = scratch.get();
         latest = new LatestRecords(scratch.get());
         absent = new AbsentFields(target, topic.name(), true, !spec.followsOnlyTopics());

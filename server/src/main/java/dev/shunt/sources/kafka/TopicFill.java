@@ -21,7 +21,9 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * Fills a table's hidden columns between the commits of its stream. It first reads the topic from its beginning until it stands just
  * where the table does. It then goes through the rows that the table had there, and writes those whose values differ, unless the stream
- * has written them since. It never alters a column that is in sight.
+ * has written them since.
+ *
+ * <p>It does the same for widened columns that had rounded their values. Those are in sight, so it writes all rows in one commit.
  */
 final class TopicFill implements AutoCloseable {
     private static final Duration STEP = Duration.ofMillis(400);
@@ -31,6 +33,7 @@ final class TopicFill implements AutoCloseable {
     private final Target target;
     private final Consumer<byte[], byte[]> consumer;
     private final NewValues values;
+    private final boolean isInSight;
     private Optional<RowCursor> rows = Optional.empty();
     private long alignedAtMillis;
     private boolean hasWrittenAll;
@@ -43,7 +46,12 @@ final class TopicFill implements AutoCloseable {
         boolean isCompacted =
                 !topic.next().isEmpty() && admin.cleanupOf(topic.name()).compacts();
         consumer = Consumers.open(spec, sink.name() + "-fill");
-        values = new NewValues(spec, target, position, isCompacted, sink::scratchMap);
+        List<Integer> widened = sink.widenedColumns(target).stream()
+                .map(target.columnNames()::indexOf)
+                .toList();
+        isInSight = !widened.isEmpty();
+        values = new NewValues(
+                spec, target, isInSight ? widened : target.hiddenColumns(), position, isCompacted, sink::scratchMap);
     }
 
     String describe() {
@@ -61,7 +69,9 @@ final class TopicFill implements AutoCloseable {
      */
     void step(Offsets position, BiPredicate<Target, Doubt> isProved) {
         long until = System.nanoTime() + STEP.toNanos();
-        if (rows.isPresent()) {
+        if (rows.isPresent() && isInSight) {
+            writeAtOnce(rows.get(), position);
+        } else if (rows.isPresent()) {
             write(rows.get(), until, position, isProved);
         } else if (readUpTo(position.tables().get(target.id()), until)) {
             values.endReading();
@@ -89,6 +99,17 @@ final class TopicFill implements AutoCloseable {
             sink.endFill(target);
         }
         if (isDone || sink.hasPending()) {
+            sink.commit(position);
+        }
+    }
+
+    /** It waits for the stream for the same reason as {@link #write} does. */
+    private void writeAtOnce(RowCursor table, Offsets position) {
+        if (sink.currentAtMillis() >= alignedAtMillis) {
+            for (Object[] row = table.next(); row != null; row = table.next()) {
+                fill(row);
+            }
+            sink.endFill(target);
             sink.commit(position);
         }
     }

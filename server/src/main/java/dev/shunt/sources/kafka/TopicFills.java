@@ -9,7 +9,7 @@ import java.util.Deque;
 import java.util.Optional;
 import java.util.function.BiPredicate;
 
-/** The tables of one run whose hidden columns are being filled, one after another. */
+/** The tables of one run whose hidden or widened columns are being filled, one after another. */
 final class TopicFills implements AutoCloseable {
     /** A stream that is further behind gets all the time. */
     private static final long MOST_LAG_MILLIS = 3_000;
@@ -19,9 +19,11 @@ final class TopicFills implements AutoCloseable {
     private final TopicAdmin admin;
     private final FillPace pace;
     private final Deque<Target> tables = new ArrayDeque<>();
+    private final boolean mayTakeRounded;
     private Optional<TopicFill> current = Optional.empty();
 
-    TopicFills(SourceSpec.Kafka spec, Sink sink, TopicAdmin admin, FillPace pace) {
+    TopicFills(SourceSpec.Kafka spec, Sink sink, TopicAdmin admin, FillPace pace, boolean mayTakeRounded) {
+        this.mayTakeRounded = mayTakeRounded;
         this.pace = pace;
         this.spec = spec;
         this.sink = sink;
@@ -31,6 +33,16 @@ final class TopicFills implements AutoCloseable {
     /** For a table that has a position. True if all that it lacks is hidden, so that it can go on from there. */
     boolean takes(Target table) {
         return sink.beginFill(table) && tables.add(table);
+    }
+
+    /** The same if all that it lacks is what widened columns had rounded off. A comparison with an origin would stop at that. */
+    boolean takesRounded(Target table) {
+        return mayTakeRounded && sink.beginFillOfRounded(table) && tables.add(table);
+    }
+
+    /** Whether readers still see rounded values. */
+    boolean hasRounded() {
+        return tables.stream().anyMatch(table -> !sink.widenedColumns(table).isEmpty());
     }
 
     boolean isDue() {

@@ -25,7 +25,7 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * One run of a source that promises only its topics' records.
  *
- * <p>After a reset, or when a table has gained a column or widened one that had rounded values, a topic is read again from its
+ * <p>After a reset, or when a table has gained a column or widened one that had rounded values, and {@link TopicFills} cannot take it, a topic is read again from its
  * beginning. That replay is one transaction, up to where the topics ended when it began, so the tables never go back in time.
  *
  * <p>From the first record that is part of one of Kafka's transactions, it reads only up to the cuts that a {@link Scout} finds, and
@@ -94,7 +94,7 @@ final class TopicReader {
                     .formatted(topic, String.join(", ", widened)));
         }
         List<String> lacking = Lists.concatenate(added, widened);
-        if (!sink.record().wasReset() && (lacking.isEmpty() || fills.takes(target))) {
+        if (!sink.record().wasReset() && (lacking.isEmpty() || fills.takes(target) || fills.takesRounded(target))) {
             return new TopicProgress(spec, sink, target, cleanup, start, holes);
         }
         replaying = true;
@@ -153,7 +153,7 @@ final class TopicReader {
             if (scout.isEmpty() && hasOpenTransactionBelow(ends)) {
                 startScout();
             }
-            sink.noteEnd(now, () -> committedLag(ends) == 0);
+            sink.noteEnd(now, fills.hasRounded() ? 0 : now, () -> committedLag(ends) == 0);
             sink.report(state(), assigned.size() + " partitions" + fills.describe(), Optional.of(committedLag(ends)));
             long start = System.nanoTime();
             while (System.nanoTime() - start < TICK.toNanos()) {
@@ -177,7 +177,9 @@ final class TopicReader {
 
     /** A table holds only a part of its topic until that has once been read to its end. */
     private State state() {
-        return topics.values().stream().allMatch(topic -> topic.wasReadToItsEnd()) ? State.STREAMING : State.COPYING;
+        return !fills.hasRounded() && topics.values().stream().allMatch(topic -> topic.wasReadToItsEnd())
+                ? State.STREAMING
+                : State.COPYING;
     }
 
     private void replay() {

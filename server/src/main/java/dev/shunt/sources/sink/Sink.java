@@ -178,6 +178,27 @@ public final class Sink implements AutoCloseable {
         return isFilling(target);
     }
 
+    /**
+     * True if the table lacks only what widened columns had rounded off, and reading it again would mend no other row. It then counts
+     * as lacking that until {@link #endFill}.
+     */
+    public boolean beginFillOfRounded(Target target) {
+        if (addedColumns(target).isEmpty()
+                && Collections.disjoint(widenedColumns(target), target.keyNames())
+                && !hasStaleRows(target)
+                && inheritedRows(target).isEmpty()) {
+            filling.add(target);
+        }
+        return isFilling(target);
+    }
+
+    /** Drops all that has been added, and all fills. Their tables lack what they did. */
+    public void abandonFills() {
+        filling.clear();
+        unfilled.clear();
+        rollBack();
+    }
+
     public boolean isFilling(Target target) {
         return filling.contains(target);
     }

@@ -311,8 +311,12 @@ public record SourceRecord(
                         target -> isUnfilled.test(target) ? target.originNamesInSight() : target.originNames()));
         draft.staleRows = Optional.of(stale).filter(_ -> !stale.keys().isEmpty());
         draft.positionBeforeReset = Optional.empty();
-        draft.inexactColumns =
-                Optional.of(targets.stream().collect(Collectors.toMap(Target::id, Target::inexactColumns)));
+        draft.inexactColumns = Optional.of(targets.stream()
+                .collect(Collectors.toMap(
+                        Target::id,
+                        target -> isUnfilled.test(target)
+                                ? target.inexactColumnsSince(inexactColumnsOf(target.table()))
+                                : target.inexactColumns())));
         return draft.finish();
     }
 }

@@ -278,12 +278,27 @@ public final class Target {
     }
 
     InexactColumns inexactColumns() {
+        return inexactColumnsWith(rounded);
+    }
+
+    /** The same while the old rows still hold what the columns that were {@link #widenedSince} had rounded. */
+    InexactColumns inexactColumnsSince(InexactColumns before) {
+        var all = new TreeMap<>(rounded);
+        for (ColumnDefinition column : columns()) {
+            before.roundingOf(column, matcher.namesOf(column.name()))
+                    .ifPresent(resolution -> all.merge(column.name(), resolution, Math::min));
+        }
+        return inexactColumnsWith(all);
+    }
+
+    private InexactColumns inexactColumnsWith(Map<String, Integer> resolutions) {
         var originNames = new TreeMap<String, String>();
-        rounded.keySet()
+        resolutions
+                .keySet()
                 .forEach(column ->
                         matcher.namesOf(column).stream().findFirst().ifPresent(name -> originNames.put(column, name)));
         return new InexactColumns(
-                new TreeMap<>(rounded),
+                new TreeMap<>(resolutions),
                 Set.of(),
                 Optional.<Map<String, Integer>>of(new TreeMap<>(assumedScales)).filter(scales -> !scales.isEmpty()),
                 Optional.of(originNames));
