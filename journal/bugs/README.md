@@ -178,6 +178,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Declarations from before the history could still vanish (G1 to G4)](declarations-without-an-author.md)
 - [Errors told a user of relations that it may not see (K53)](errors-named-hidden-relations.md)
 - [Failed output went unnoticed, and some errors lacked their format (U9, U10)](output-that-was-not-written.md)
+- [A patch just after a build took its whole view's disk again](patch-copied-its-origin.md)
 - [A paced `GROUP BY` passed `--max-disk` (K46)](paced-change-passed-max-disk.md)
 - [A first change was late on slow cores (K47, T5 to T7)](first-change-late-on-slow-cores.md)
 - [Filling a source's column ignored its origin's speed and its share (K47)](fill-ignored-its-origin-and-its-share.md)

@@ -2,6 +2,7 @@ package dev.shunt.storage.state;
 
 import dev.shunt.storage.checkpoint.Pin;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
+import dev.shunt.trace.Run;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.RunFile;
@@ -90,6 +91,12 @@ final class FileUsage {
         boolean changed = sharingChanged;
         sharingChanged = false;
         return changed;
+    }
+
+    /** Whether a space holds it whose runs must stay as they are. */
+    boolean isFrozen(Run run) {
+        Use use = run instanceof FileRun filed ? files.get(filed.saved().file()) : null;
+        return use != null && use.frozenHolders.containsKey(run);
     }
 
     /** As {@link MergePolicy} wants it. */

@@ -155,11 +155,14 @@ public class LeaderState implements ShardState {
         }
         filed.clear();
         filedMuch = false;
-        // A merge may have begun before a space was frozen, whose readers rely on its very runs.
+        // A merge may have begun before a space was frozen, whose readers rely on its very runs. It is done again
+        // later:
+        // if only the other holders took it, a fork that is made from that space would share nothing with its origin.
         merges.collect(
                 spaces.keySet(),
                 results -> replace(
-                        results, (space, contents) -> !contents.filed().isEmpty() && !MergePolicy.isFrozen(space)));
+                        results.sparing(usage::isFrozen),
+                        (_, contents) -> !contents.filed().isEmpty()));
         List.copyOf(written).forEach(this::mergeOnHeap);
         merges.start(spaces);
         if (!written.isEmpty()) {

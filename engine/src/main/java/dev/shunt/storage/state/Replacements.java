@@ -7,6 +7,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The results of some merges. A merge may end long after it began, so each is put into whichever traces then have its runs. */
@@ -21,6 +22,17 @@ final class Replacements {
                     .computeIfAbsent(merges.get(index).runs().getFirst(), _ -> new ArrayList<>(1))
                     .add(new Result(merges.get(index), results.get(index)));
         }
+    }
+
+    /** Less the merges of any such run. */
+    Replacements sparing(Predicate<Run> spared) {
+        List<Result> kept = byFirstRun.values().stream()
+                .flatMap(List::stream)
+                .filter(result -> result.merge.runs().stream().noneMatch(spared))
+                .toList();
+        return new Replacements(
+                kept.stream().map(Result::merge).toList(),
+                kept.stream().map(Result::run).toList());
     }
 
     Stream<Run> inputs() {

@@ -18,6 +18,7 @@ import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
+import java.util.ArrayDeque;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -48,6 +49,41 @@ class LeaderStateTest {
         assertThat(Batches.rows(
                         trace(TABLE).plus(trace(BUFFER), work).scan(PositionRange.ALL, Batches.allColumns(), work)))
                 .hasSize(10);
+    }
+
+    @Test
+    void aForkOfASnapshotSharesItsOriginsRunsThoughAMergeWasUnderWay() {
+        var merges = new ArrayDeque<Runnable>();
+        MemoryState own = new MemoryState()
+                .copy(new StateResources(Sizes.STANDARD, merges::add, merges::add, () -> Long.MAX_VALUE));
+        Trace origin = EMPTY;
+        for (int key = 0; merges.isEmpty(); key++) {
+            own.put(TABLE, Map.of("rows", origin.insert(rows(key, key + 1, 1), work)));
+            own.seal().close();
+            own.checkpoint();
+            own.seal().close();
+            origin = own.traces(TABLE).get("rows");
+        }
+        var snapshot = new Space(new StoreId(2), "snapshot");
+        var fork = Space.of(new StoreId(2));
+        Runnable finishMerges = () -> {
+            for (int round = 0; round < 3; round++) {
+                while (!merges.isEmpty()) {
+                    merges.remove().run();
+                }
+                own.seal().close();
+            }
+        };
+
+        own.put(snapshot, own.traces(TABLE));
+        finishMerges.run();
+        own.put(fork, own.traces(snapshot));
+        own.drop(snapshot);
+        finishMerges.run();
+
+        assertThat(own.traces(fork).get("rows").runs())
+                .hasSize(1)
+                .isEqualTo(own.traces(TABLE).get("rows").runs());
     }
 
     @Test
