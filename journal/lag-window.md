@@ -17,7 +17,7 @@ All real runs below are single ones, of three nodes of 1 GB that share two cores
 
 ## The window
 `LagWindow` times each write from its commit to its publication. If a table had 20,000 rows unseen and they took 2 s, it may have 40,000, which is 4 s. It starts at 5,000 with each version and each coordinator.
-A write is in doubt if it lies beyond that, behind one that does, or behind one that is 4 s old. So is an **untried** transaction, which alone has more rows than are proven, and every write while a replay would be long.
+A write is in doubt if it lies beyond that, behind one that does, or behind one that is 4 s old. So is an **untried** transaction, which alone has more rows than are proven or is its table's first large one [after a rest](bugs/heavy-write-holds-up-all-views.md), and every write while a replay would be long.
 
 A write in doubt is committed, and its locks end, but its answer waits. A connection has one transaction under way, so that also slows the writers.
 The wait ends after 4.5 s, as ingest must not stop. That makes room for a stall of 14.5 s. Seven seconds would make more, but the writers of a hot row share commits and can wait for two,

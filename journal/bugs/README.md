@@ -22,7 +22,7 @@ None of these has a test that is expected to fail, but for I4, D3, K49, K54 and 
 ### The rest
 | Bugs | State |
 |---|---|
-| K26 | [Fixed in part](heavy-write-holds-up-all-views.md). Left are rows that cost far more than their table's earlier ones, and many costly views side by side on too few cores |
+| K26 | [Fixed in part](heavy-write-holds-up-all-views.md). Left are rows that cost far more than those just before them, and many costly views side by side on too few cores |
 | K29, K33, K35 | [Fixed in part](lag-on-busy-cores.md), and for a fault on busy cores only in the simulation: real nodes still lagged by up to 20.6 s. K35 was never traced, and K29 not run again on forty machines |
 | K27 | [Fixed for a widened column](tables-wait-for-a-second-copy.md), unless the source has a `connector`. After DDL we see no fix that keeps transactions whole |
 | K39 | Fixed in part. On overloaded cores [one rebuild kept no row in seven generations](../promise-audit.md). The fix's own pause of scans may have slowed it. `ResumeTest` shows generations that are shorter than a checkpoint |

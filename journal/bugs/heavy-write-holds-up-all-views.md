@@ -53,5 +53,16 @@ Other epochs have no allowance. If they are slow, the machines are, and a rebuil
 
 **Cost.** Views that would have finished a little later are set aside and built again, and after a second try the cheap views of that table too. One optional field.
 
-**Still open.** A transaction that is no larger than earlier ones, but whose rows cost far more, has no allowance (`SlowedWritersTest`).
+### A transaction that is no larger than earlier ones, but costs far more
+It counted as tried, so it was answered at once and had no allowance. On three real nodes, 8,000 costly rows after cheap ones left another table 35.9 and 37.6 s behind.
+
+To call every transaction of over 1,000 rows untried would give each an epoch of its own, and a bulk writer one commit for each epoch. So only the first after a rest is, as in TCP's slow start after an idle time.
+A rest is a second, or ten times the last one's lag, so the wait is about a tenth of its writer's time at most. The same run now answers the costly transaction after 4.5 s, sets its views aside, and shows the other table's row 1.2 s after its answer.
+
+**Cost.** A `COPY` of 3,000 rows every 3 s is answered in 48 ms, where it took 7 to 12. Back to back, 768 went through in 10 s, and 738 and 1,374 without the rule. All were single runs on a crowded machine.
+On overloaded cores, such a transaction's views are now set aside if its epoch takes 9.8 s.
+
+**Tests.** `SlowedWritersTest.andThoughRowsCostFarMoreThanTheirTablesEarlierOnes` and `LagWindowTest`.
+
+**Still open.** One that follows a cheap one without a rest has no allowance (`SlowedWritersTest.evenIfThoseCameJustBefore`), nor has one of up to 1,000 rows.
 And two tries are too many on too few cores: 60 views side by side, on two cores for three nodes, left the other table 12.1 s behind, where it was over 30 s.

@@ -60,9 +60,6 @@ class SlowedWritersTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A table's window goes by what its earlier rows cost",
-            withExceptions = AssertionError.class)
     void andThoughRowsCostFarMoreThanTheirTablesEarlierOnes() {
         var writers = new Writers(3);
         writers.write("customers", 3_800);
@@ -72,6 +69,21 @@ class SlowedWritersTest {
         writers.write("customers", 3_800);
 
         writers.assertBothPromisesFor(ofSeconds(20));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "While large transactions follow each other closely, each is trusted to cost what the last did",
+            withExceptions = BrokenPromise.class)
+    void evenIfThoseCameJustBefore() {
+        var writers = new Writers(3);
+        writers.write("customers", 3_800);
+        writers.world.runFor(ofMillis(500));
+        writers.charge(epoch -> ofMillis(7).multipliedBy(rowsOf(epoch)), Duration.ZERO);
+
+        writers.write("customers", 3_800);
+
+        promised(() -> writers.assertBothPromisesFor(ofSeconds(20)));
     }
 
     /** K29. */

@@ -403,8 +403,12 @@ final class EpochDriver {
         CommitPoint end =
                 writes.endsTransaction() ? writes.end() : term.ledger().committed();
         return WorkLimit.of(writes.rows(), term.limits().fanOutEntries())
-                .allowing(
-                        failures.allowances().grant(pace.window().untriedBetween(point, end), writes.end(), !caughtUp));
+                .allowing(failures.allowances()
+                        .grant(
+                                pace.window()
+                                        .untriedBetween(point, end, term.loop().now()),
+                                writes.end(),
+                                !caughtUp));
     }
 
     /** Turns to the journal's dataflow, which the next epoch brings to the workers. */

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.StoreId;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.List;
@@ -35,6 +36,14 @@ public final class LagWindow {
     /** So many times the proven rows may be committed. Even the last of those rows show in time, though they may be acknowledged at once after a long wait. */
     private static final double TIMES_COMMITTED = 1.5;
 
+    /**
+     * The next large transaction may cost far more for each row than the last. So after a rest it is untried again, as TCP starts slowly
+     * after one. The rest must be so many times the last one's lag, which keeps the wait a small part of its writer's time.
+     */
+    private static final int LAGS_IN_A_REST = 10;
+
+    private static final Duration SHORTEST_REST = Duration.ofSeconds(1);
+
     /** The totals count rows from the start of the term. */
     private static final class Table {
         final StoreId id;
@@ -47,6 +56,11 @@ public final class LagWindow {
         long committed;
         long shown;
 
+        /** Of the transactions with over {@link #LEAST_ROWS}. */
+        int largeUnseen;
+
+        Duration restedFrom = Duration.ZERO;
+
         Table(StoreId id) {
             this.id = id;
         }
@@ -55,7 +69,15 @@ public final class LagWindow {
             return appending + committed - shown;
         }
 
-        void shown(Rows rows, Duration lag) {
+        boolean isUntried(long rows, Duration now) {
+            return rows > proven || (rows > LEAST_ROWS && largeUnseen == 0 && now.compareTo(restedFrom) >= 0);
+        }
+
+        void shown(Rows rows, Duration lag, Duration now) {
+            if (rows.large) {
+                largeUnseen--;
+                restedFrom = now.plus(Collections.max(List.of(SHORTEST_REST, lag.multipliedBy(LAGS_IN_A_REST))));
+            }
             double slack = (double) LONGEST_LAG.toNanos() / Math.max(1, lag.toNanos());
             long fitting = Math.max(LEAST_ROWS, (long) (rows.unseen * Math.min(slack, MOST_GROWTH)));
             // A short lag is mostly fixed cost, so it can show only that rows are cheaper than was thought.
@@ -75,9 +97,9 @@ public final class LagWindow {
      *
      * @param end the table's total with them
      * @param unseen the table's rows that had yet to show at the commit, with them
-     * @param untried whether they alone were more than is proven
+     * @param untried whether they alone were more than is proven, or the first large ones after a rest
      */
-    private record Rows(Table table, long end, long unseen, boolean untried) {
+    private record Rows(Table table, long end, long unseen, boolean large, boolean untried) {
         boolean fit() {
             return !untried && end - table.shown <= table.window;
         }
@@ -132,7 +154,9 @@ public final class LagWindow {
         size.rows().forEach((id, rows) -> {
             Table table = table(id);
             table.committed += rows;
-            all.add(new Rows(table, table.committed, table.committed - table.shown, rows > table.proven));
+            boolean large = rows > LEAST_ROWS;
+            all.add(new Rows(table, table.committed, table.committed - table.shown, large, table.isUntried(rows, now)));
+            table.largeUnseen += large ? 1 : 0;
         });
         inDoubt.addLast(new Write(newest, point, now, all));
         newest = point;
@@ -144,7 +168,7 @@ public final class LagWindow {
         for (Deque<Write> writes : List.of(timely, inDoubt)) {
             while (!writes.isEmpty() && point.covers(writes.getFirst().point)) {
                 Write write = writes.removeFirst();
-                write.rows.forEach(rows -> rows.table.shown(rows, now.minus(write.at)));
+                write.rows.forEach(rows -> rows.table.shown(rows, now.minus(write.at), now));
             }
         }
         newest = newest.covers(point) ? newest : point;
@@ -167,7 +191,7 @@ public final class LagWindow {
     }
 
     /** The tables of which one transaction, that ends between the two points, has more rows than are known to show in time. */
-    List<StoreId> untriedBetween(CommitPoint from, CommitPoint to) {
+    List<StoreId> untriedBetween(CommitPoint from, CommitPoint to, Duration now) {
         Stream<StoreId> known = unseen().filter(write -> to.covers(write.point) && !from.covers(write.point))
                 .flatMap(write -> write.rows.stream())
                 .filter(Rows::untried)
@@ -175,8 +199,8 @@ public final class LagWindow {
         // An epoch can find a write in the ledger before the log has answered for it.
         Stream<StoreId> unanswered = onTheirWay.stream()
                 .takeWhile(_ -> !newest.covers(to))
-                .flatMap(size ->
-                        size.rows().keySet().stream().filter(id -> size.rows().get(id) > table(id).proven));
+                .flatMap(size -> size.rows().keySet().stream()
+                        .filter(id -> table(id).isUntried(size.rows().get(id), now)));
         return Stream.concat(known, unanswered).distinct().toList();
     }
 
