@@ -244,6 +244,7 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Some users could be created, and could not log in (S13, S14)](users-who-could-not-log-in.md)
 - [Sources vanished or never came, while their views said `fresh` (U4, A7, A6, U12, U11, C7, U13)](declarations-outside-the-journal.md)
 - [On overloaded cores a large load all but stopped, and migrations waited at 99%](load-parts-shrank-for-nothing.md)
+- [An edit that joined a view to a new table made it unreadable during a large load (H4-1)](swap-without-twins.md)
 - [Subscribers and sinks got nothing during a large load (K28)](subscribers-waited-for-a-load.md)
 - [Subscribers took all of a node's memory for queries (C4, C5)](subscribers-take-the-memory-of-queries.md)
 - [The copies of a subquery kept different rows (V3)](ties-broken-twice.md)

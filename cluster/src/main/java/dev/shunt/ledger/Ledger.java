@@ -244,6 +244,13 @@ public final class Ledger implements LogApplier {
                         twins.reach(migration.footprint()) || reservingLoad().equals(Optional.of(twins.load())));
     }
 
+    /** Whether its swap must wait for the end of a large load. One that only renames or computes on read need not. */
+    public synchronized boolean swapAwaitsLoad(Migration migration) {
+        return migration.needsFilling()
+                ? lacksTwins(migration)
+                : twinned.all().stream().anyMatch(twins -> twins.areNeededBy(migration, state.journal()));
+    }
+
     /** If there is a large load that cannot be read yet.  */
     private boolean isReachedByLoad(PlanFootprint footprint) {
         return twinned.all().isEmpty() || twinned.all().stream().anyMatch(twins -> twins.reach(footprint));
@@ -629,7 +636,14 @@ public final class Ledger implements LogApplier {
                 .running(step.migration())
                 .map(RunningMigration::declarationEdits)
                 .orElse(List.of());
-        Verdict verdict = transactions.areNext(sources) ? moveTo(state.swap(step)) : Verdict.VOID;
+        // One that has built something gets twins from a load that overtakes its swap. Any other does not.
+        boolean isOvertaken = featureLevel() >= 5
+                && state.journal()
+                        .running(step.migration())
+                        .map(RunningMigration::migration)
+                        .filter(migration -> !migration.needsFilling() && swapAwaitsLoad(migration))
+                        .isPresent();
+        Verdict verdict = transactions.areNext(sources) && !isOvertaken ? moveTo(state.swap(step)) : Verdict.VOID;
         if (verdict.applied() && !edits.isEmpty()) {
             transactions.moveSourceOffsets(sources);
             sinks = DeclaredSink.edited(sinks, edits);

@@ -13,6 +13,7 @@ import dev.shunt.planner.wiring.Stores;
 import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.value.Since;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -114,8 +115,31 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
      * is served only afterwards. It may feed the load to a new accumulator of a live store, but no live view reads that.
      */
     List<Dataflow> readableDataflows(Journal journal) {
-        return journal.possibleDataflows(migration ->
-                migrations.contains(migration.id()) || !migration.needsFilling() || !reach(migration.footprint()));
+        return journal.possibleDataflows(migration -> !areNeededBy(migration, journal));
+    }
+
+    /** Whether the migration came too late for twins of its own, though the load reaches state that it adds. */
+    boolean areNeededBy(Migration migration, Journal journal) {
+        return !migrations.contains(migration.id()) && addsStateBelow(tables, migration, journal);
+    }
+
+    /** A change with no rows to scan can do so too: a join of one of these tables with a new one starts empty, but must then be fed. */
+    public static boolean addsStateBelow(Collection<StoreId> tables, Migration migration, Journal journal) {
+        if (!migration.footprint().dependsOnAny(tables)) {
+            return false;
+        } else if (migration.needsFilling()) {
+            return true;
+        }
+        Dataflow live = journal.live().dataflow();
+        Dataflow next = migration.plan().next().dataflow();
+        Set<StoreId> wereBelow = Downstream.of(tables, List.of(live));
+        Set<StoreId> areBelow = Downstream.of(tables, List.of(next));
+        Map<StoreId, Store> before = live.storesById();
+        return next.stores().stream()
+                .filter(store -> migration.footprint().owns(store.id()) && areBelow.contains(store.id()))
+                .anyMatch(store -> !wereBelow.contains(store.id())
+                        || (before.containsKey(store.id())
+                                && !accumulatorsOf(before.get(store.id())).containsAll(accumulatorsOf(store))));
     }
 
     public Map<StoreId, StoreId> byOrigin() {

@@ -19,7 +19,9 @@ import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.gateway.EventDrivenGateway;
+import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Ledger;
+import dev.shunt.ledger.Step;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToCoordinator;
@@ -170,6 +172,46 @@ class CostlyLoadTest {
                         .unreadableIn(cluster.state().journal().live().catalog()))
                 .isEmpty();
         assertThat(await(cluster.operator.follow(begun)).phase()).isEqualTo(hold ? Phase.HELD : Phase.DONE);
+    }
+
+    /** Neither has rows to scan, but each adds state below the load, which has no twin. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT topic, count(*) AS n FROM orders JOIN fresh ON fresh.id = amount GROUP BY 1",
+                "SELECT topic, count(amount) AS n FROM fresh LEFT JOIN orders ON orders.id = topic GROUP BY 1"
+            })
+    void aViewStaysFreshThoughAnEditJoinsItToANewTableDuringALoad(String query) {
+        List<SourceFile> base = List.of(new SourceFile(
+                "more.sql", "CREATE VIEW j AS SELECT amount AS topic, count(*) AS n FROM orders GROUP BY 1;"));
+        List<SourceFile> edited = List.of(new SourceFile(
+                "more.sql",
+                "CREATE TABLE fresh (id INT PRIMARY KEY, topic INT); CREATE VIEW j AS %s;".formatted(query)));
+        var options = new PlanOptions(false, false, true, Optional.empty());
+        await(cluster.operator.follow(await(cluster.operator.offerEdit(List.of(), base, options))
+                .migration()
+                .orElseThrow()));
+        CommitPoint first = costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        var _ = client().load(basis, orders(FIRST_KEY, ALWAYS_LARGE_ROWS + 100));
+        world.runFor(ofSeconds(3));
+
+        MigrationReport begun = await(cluster.operator.offerEdit(base, edited, options))
+                .migration()
+                .orElseThrow();
+        assertThat(cluster.state().journal().filling()).isEmpty();
+        // As if it had been on its way to the log when the load began.
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.Swap(begun.id(), 0)));
+        world.runFor(ofSeconds(5));
+
+        assertThat(ledger().interim()
+                        .orElseThrow()
+                        .unreadableIn(cluster.state().journal().live().catalog()))
+                .isEmpty();
+        assertThat(cluster.state().journal().swapping()).isEmpty();
+        awaitReadable(first);
+        assertThat(awaitInTime(cluster.operator.follow(begun)).phase())
+                .as("its phase before the next load")
+                .isEqualTo(Phase.DONE);
     }
 
     /** K10 and A5. */

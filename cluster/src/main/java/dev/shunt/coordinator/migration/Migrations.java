@@ -211,8 +211,7 @@ public final class Migrations {
             journal.running().stream()
                     .filter(running ->
                             running.readyToSwap() && (!running.migration().hold() || running.isBeingPromoted()))
-                    .filter(running -> !(running.migration().needsFilling()
-                            && term.ledger().lacksTwins(running.migration())))
+                    .filter(running -> !term.ledger().swapAwaitsLoad(running.migration()))
                     .filter(spotChecks::lets)
                     .filter(fills::lets)
                     .map(running -> running.isBeingPromoted()

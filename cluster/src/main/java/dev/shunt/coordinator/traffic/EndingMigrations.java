@@ -4,8 +4,11 @@ import dev.shunt.change.Budget;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.FilledColumns;
+import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.Twins;
 import dev.shunt.protocol.LoadManifest;
 import java.time.Duration;
 import java.util.Collection;
@@ -65,7 +68,8 @@ final class EndingMigrations {
                         .filter(left -> left > 0 && left <= MARGIN * takes.toMillis())
                         .or(() -> Optional.of(0L).filter(_ -> generations.hasBuilt(running)))
                         .stream())
-                .max(Long::compare);
+                .max(Long::compare)
+                .or(() -> Optional.of(0L).filter(_ -> wouldPutOffASwap(tables)));
         if (millisToWait.isEmpty() || term.ledger().hasLargeLoad()) {
             // The time behind another load does not count.
             return millisToWait.isPresent();
@@ -75,6 +79,19 @@ final class EndingMigrations {
         long longest = Math.max(LONGEST_WAIT.toMillis(), term.shape().featureLevel() >= 5 ? millisToWait.get() : 0);
         Duration now = term.loop().now();
         return now.compareTo(waitsUntil.computeIfAbsent(load, _ -> now.plusMillis(longest))) < 0;
+    }
+
+    /** A migration with nothing to build never gets twins, so it can end only between two loads. One that waits for a source may take hours. */
+    private boolean wouldPutOffASwap(Collection<StoreId> tables) {
+        Journal journal = term.state().journal();
+        return journal.running().stream()
+                .filter(running -> running.readyToSwap()
+                        && !running.migration().hold()
+                        && !running.migration().needsFilling())
+                .anyMatch(running ->
+                        FilledColumns.of(running.plan(), journal.live().catalog())
+                                        .isEmpty()
+                                && Twins.addsStateBelow(tables, running.migration(), journal));
     }
 
     /** The window as it was asked for, which for a rebuild holds the way back too. */
