@@ -469,6 +469,18 @@ class SetAsideRebuildsTest {
         assertThat(ended(beginAgainWithMoreRows(1e9, true)).phase()).isEqualTo(Phase.DONE);
     }
 
+    /** One heavy write was too much for both. Readers wait for it, and the cluster starts no rebuild of its own. */
+    @Test
+    void thatOneGivesUpItsShare() {
+        long id = begin(Change.GREEN.target(), TINY_SHARE);
+        beginAgain(id);
+        setAside("by_customer");
+
+        world.runFor(ofSeconds(30));
+
+        assertThat(journal().history().find(id)).as("its end").isPresent();
+    }
+
     private long beginAgainWithMoreRows(double times, boolean viewIsSetAside) {
         var budget = new Budget(Optional.empty(), Optional.of(5L << 20), Optional.empty(), Optional.empty());
         long id = begin(Change.GREEN.target(), budget);
