@@ -22,6 +22,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Running the tests side by side](parallel-tests.md)
 - [A check of the tests that were replaced after `3e0d3305`](replaced-tests-checked.md)
 - [What spot checks and the other fixes after `3e0d3305` cost](cost-of-checks-before-the-swap.md)
+- [What the fixes after `b213ac10` cost](cost-of-the-fixes.md)
 - [The tests that changed with the engine](tests-after-the-new-engine.md)
 - [Benchmarks of the earlier engine](earlier-benchmarks.md)
 - [The new engine on forty machines](forty-machines-new-engine.md)

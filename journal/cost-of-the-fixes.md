@@ -1,6 +1,66 @@
-# What the fixes cost
+# What the fixes after `b213ac10` cost
 
-`shunt bench --workload examples/larkspur --nodes 5 --rows 20000000 --rate 60000` on 32 idle cores, alternately, three times each. All runs held the rate, and broke no invariant. `parcels` is not measured, and no cause was traced.
+**Shunt is slower with them.** The changes of `parcels` take 16% longer, and its change 09 nearly twice as long. Larkspur's first build takes 26% longer, and during its changes the p99 of
+acknowledgements is 174 ms instead of 78, which misses the target of 100 that the release reached. The median steady acknowledgement takes about 2 ms longer in both. Lag is as it was.
+
+No cause was traced, and nothing was done to win the time back. Commits after those named here were not timed.
+
+## Method
+
+```
+./shunt bench --workload examples/parcels --nodes 5 --rows 20000000 --rate 60000      # and with examples/larkspur
+```
+
+Each table is from one otherwise idle virtual machine of 32 cores and 128 GiB. The two commits alternated, three runs each, with new rows and no warm-up. All runs are here, in order.
+All held the rate, no read failed and no invariant broke; contents were not compared. The last column is bold if every new run was worse than every old one.
+
+## `parcels` at `b585075d`
+
+| | `b213ac10` | `b585075d` | Medians |
+|---|--:|--:|--:|
+| Load, s | 10.5, 7.0, 6.8 | 7.7, 7.5, 7.6 | +9% |
+| First build, s | 11.2, 9.6, 9.8 | 9.7, 10.0, 9.9 | +1% |
+| All changes, s | 17.88, 17.22, 18.32 | 21.64, 20.72, 20.54 | **+16%** |
+| Change 05, s | 3.95, 3.56, 4.11 | 4.58, 4.62, 4.35 | **+16%** |
+| Change 06, s | 2.64, 2.54, 2.52 | 2.77, 2.53, 2.77 | +9% |
+| Change 09, s | 1.00, 1.03, 1.05 | 1.98, 1.87, 1.92 | **+86%** |
+| Change 11, s | 4.49, 4.04, 4.55 | 5.72, 5.38, 5.23 | **+20%** |
+| Changes/s during the changes | 59,991, 60,014, 59,980 | 60,005, 60,018, 60,004 | 0% |
+| The lowest in 10 s | 58,725, 57,975, 58,125 | 58,200, 58,350, 58,800 | 0% |
+| Steady: acknowledgement, p50, ms | 9.5, 8.8, 8.8 | 11.0, 10.7, 10.8 | **+23%** |
+| Steady: acknowledgement, p99, ms | 44, 43, 40 | 49, 55, 50 | **+16%** |
+| Steady: worst lag, s | 0.73, 0.73, 0.73 | 0.73, 0.73, 0.72 | -1% |
+| During the changes: acknowledgement, p50, ms | 11.7, 12.0, 13.0 | 17.8, 15.4, 15.3 | **+28%** |
+| During the changes: acknowledgement, p99, ms | 194, 220, 240 | 188, 202, 161 | -14% |
+| During the changes: worst lag, s | 1.59, 1.60, 1.67 | 1.58, 1.60, 1.60 | 0% |
+| Steady CPU, cores | 8.2, 7.7, 7.7 | 8.1, 8.3, 8.2 | +6% |
+| Waiting for the host, s | 7.6, 4.2, 4.6 | 8.8, 4.2, 3.7 | |
+
+[Each run's output](../docs/results/parcels-20M-b213ac10-and-b585075d.txt).
+
+## `larkspur` at `b433d44a`
+
+| | `b213ac10` | `b433d44a` | Medians |
+|---|--:|--:|--:|
+| Load, s | 11.0, 7.3, 8.1 | 8.0, 7.8, 8.9 | -1% |
+| First build, s | 7.7, 7.5, 7.8 | 9.7, 9.5, 10.6 | **+26%** |
+| All changes, s | 10.25, 11.00, 10.87 | 10.94, 10.70, 10.73 | -1% |
+| Changes/s during the changes | 59,984, 60,013, 59,983 | 59,992, 60,048, 60,013 | 0% |
+| The lowest in 10 s | 59,250, 59,400, 59,363 | 58,725, 58,650, 58,800 | **-1%** |
+| Steady: acknowledgement, p50, ms | 10.7, 11.3, 10.6 | 12.0, 12.3, 12.4 | **+15%** |
+| Steady: acknowledgement, p99, ms | 71, 45, 45 | 46, 49, 53 | +8% |
+| Steady: worst lag, s | 0.90, 0.77, 0.75 | 0.76, 0.74, 0.77 | -1% |
+| During the changes: acknowledgement, p50, ms | 9.6, 11.2, 10.4 | 12.1, 12.5, 12.0 | **+16%** |
+| During the changes: acknowledgement, p99, ms | 78, 77, 78 | 174, 181, 174 | **+124%** |
+| During the changes: worst lag, s | 0.83, 1.02, 0.95 | 1.03, 0.89, 0.99 | +5% |
+| Steady CPU, cores | 8.5, 8.0, 8.1 | 7.9, 8.4, 8.3 | +2% |
+| Waiting for the host, s | 12.0, 5.0, 3.4 | 1.9, 1.7, 4.3 | |
+
+[Each run's output](../docs/results/larkspur-20M-b213ac10-and-b433d44a.txt). The first build's estimate is now within a factor of 2, but only because the build is slower.
+
+## Earlier: `larkspur` at `f6332934`
+
+With fewer of the fixes, by the same command. The slower first build and acknowledgements were there already. All runs held the rate, and broke no invariant.
 
 | | `b213ac10` | `f6332934` |
 |---|---|---|

@@ -288,7 +288,7 @@ disk went from 1.0 to 2.4 GB as the rows tripled. At the end `shunt verify` foun
 Not run yet: a whole hour, and 1,000 live views.
 
 ## The new engine before it was tuned
-By [the same method](../docs/benchmarks.md#results). The first run of `3e0d3305` on each workload had a busy host.
+By [the same method](#07521271-and-0367c8f7-against-3e0d3305). The first run of `3e0d3305` on each workload had a busy host.
 
 | `parcels` ([each run](results/parcels-20M-3e0d3305-and-f621f67c.txt)) | `3e0d3305` | `f621f67c` | Target | |
 |---|--:|--:|---|---|
@@ -334,7 +334,7 @@ that of change 12 on disk, which took 4.5-4.9 MB against 2.4-2.5. The four estim
 | Peak disk, GB | 4.3, 4.3, 4.2 | 3.3, 3.4, 3.6 | | |
 
 ## `7f23d2c5` against `3e0d3305`
-The method is that of [the benchmarks](../docs/benchmarks.md#results).
+The method is that of [the next section](#07521271-and-0367c8f7-against-3e0d3305).
 
 | `parcels` ([each run](results/parcels-20M-3e0d3305-and-7f23d2c5.txt)) | `3e0d3305` | `7f23d2c5` | Target | |
 |---|--:|--:|---|---|
@@ -394,6 +394,62 @@ These are single runs on the same kind of machine, each at a somewhat earlier co
 | `parcels` at 250,000 changes/s | held for 90 s, on 17.5 cores | ten minutes | not run |
 
 The speed with state ten times the memory has not been measured.
+
+## `07521271` and `0367c8f7` against `3e0d3305`
+
+Five nodes and three replicas on one machine of 32 cores and 128 GiB, with 20M rows and 60,000 changes a second. `3e0d3305`
+has the earlier engine. It alternated with the new one, three runs each, with new rows and no warm-up.
+No change was refused, no read failed and no invariant broke; contents were not compared.
+
+```
+scripts/bench-with-peers --duckdb-only --duckdb-threads 32 --workload examples/parcels --nodes 5 --rows 20000000 --rate 60000 --settle 20 --hold 10
+scripts/bench-with-peers --duckdb-only --duckdb-threads 32 --nodes 5 --rows 20000000 --rate 60000 --settle 15 --hold 10      # larkspur
+```
+
+Each commit ran its own `shunt bench`. The release's does not count a write's wait for its turn, and on `parcels` its writers were held back, so its times are kinder than at the full rate.
+But the machine's host was busier in the release's runs, which flatters the gain. Each file has those waits.
+
+| `parcels` ([each run](../docs/results/parcels-20M-3e0d3305-and-07521271.txt)) | `3e0d3305` | `07521271` | Target | |
+|---|--:|--:|---|---|
+| The 12 changes, s | 120.6, 121.2, 131.0 | 20.0, 16.9, 19.7 | half of DuckDB's | **missed**: 0.56-0.72 times |
+| DuckDB on 32 threads, s | | 27.6, 30.0, 29.9 | | |
+| Change 05, s | 12.1, 13.9, 23.0 | 5.1, 3.6, 4.1 | | |
+| Change 06, s | 22.6, 24.8, 19.6 | 3.5, 2.5, 3.0 | | |
+| Change 11, s | 36.5, 34.4, 37.5 | 4.3, 3.9, 4.8 | | |
+| Change 01, metadata, s | 1.32, 1.05, 1.05 | 0.37, 0.36, 0.38 | 0.5 | reached |
+| First build, s | 21.1, 19.7, 21.4 | 10.1, 9.4, 9.9 | DuckDB's | **missed**: 1.8 times |
+| DuckDB's first build, s | | 5.6, 5.1, 5.4 | | |
+| Load, s | 14.2, 10.4, 11.0 | 7.6, 6.7, 7.4 | 4 | **missed** |
+| Changes/s during the changes | 34,762, 36,955, 35,694 | 60,005, 59,998, 60,003 | 59,400 | reached |
+| The lowest in 10 s | | 57,825, 58,800, 57,788 | 57,000 | reached |
+| Lag during the changes, p99, s | 3.6, 3.7, 3.8 | 1.8, 1.3, 1.5 | 1 | **missed** |
+| The worst lag, s | 5.0, 4.1, 4.2 | 2.2, 1.5, 1.7 | 3 | reached |
+| Acknowledgement, steady, p50, ms | 29, 33, 56 | 9.3, 8.9, 10.0 | 8 | **missed** |
+| Acknowledgement during the changes, p99, ms | 1,157, 1,164, 1,174 | 347, 161, 276 | 100 | **missed** |
+| Point read during the changes, p99, ms | 110, 91, 84 | 113, 72, 85 | | |
+| Steady CPU, cores | 17.1, 19.8, 18.9 | 7.7, 7.5, 8.0 | 6 | **missed** |
+| Peak disk, GiB | 15, 15, 16 | 5.2, 5.2, 5.1 | 6 | reached |
+| Peak resident memory, GiB | 5.6, 5.8, 5.8 | 5.6, 5.5, 5.5 | | |
+| Migrations of over 3 s within a factor of 2 of their estimate | 16 of 18 | 5 of 8 | 9 of 10 | **missed** |
+| Bounds passed | 0 | 0 | 0 | reached |
+
+Changes 05, 06 and 11 take about as long as DuckDB. During them the epochs cost as much processor time as the backfills, and at this size the JIT nearly as much again.
+The estimates that missed are the first builds', which were three times too high. Of the steady cores, epochs take 3.3, the log 1.1 and the JIT 0.9.
+
+| `larkspur` ([each run](../docs/results/larkspur-20M-3e0d3305-and-0367c8f7.txt)) | `3e0d3305` | `0367c8f7` | Target | |
+|---|--:|--:|---|---|
+| The 14 changes, s | 31.3, 23.0, 23.7 | 11.3, 10.8, 10.8 | DuckDB's, at 100M rows | **1.5-1.6 times** here |
+| DuckDB on 32 threads, s | | 7.7, 7.1, 6.6 | | |
+| First build, s | 12.8, 11.3, 11.5 | 8.1, 7.1, 7.2 | | |
+| Changes/s in the worst 10 s | | 59,325, 59,363, 59,288 | 57,000 | reached |
+| Lag during the changes, p99, s | 2.0, 1.3, 1.7 | 0.8, 0.8, 0.8 | 1 | reached |
+| Acknowledgement, steady, p50, ms | 36, 24, 24 | 11.7, 10.9, 9.7 | 8 | **missed** |
+| Acknowledgement during the changes, p99, ms | 191, 126, 140 | 81, 76, 73 | 100 | reached |
+| Steady CPU, cores | 16.9, 14.7, 15.9 | 8.9, 8.4, 7.8 | | |
+| Peak resident memory, GiB | 2.9, 3.0, 2.8 | 4.4, 4.4, 4.4 | | |
+| Peak disk, GiB | 3.7, 3.9, 3.7 | 2.6, 2.6, 2.6 | | |
+
+DuckDB needs at most 0.2 s for eight of its changes, and an `apply` takes at least 0.3 s.
 
 ## Forty machines at `52da31d5`
 
