@@ -25,6 +25,7 @@ None of these has a test that is expected to fail, but for I4, D3, K49, K54 and 
 | K26 | [Fixed in part](heavy-write-holds-up-all-views.md). Left are rows that cost far more than those just before them, and many costly views side by side on too few cores |
 | K29, K33, K35 | [Fixed in part](lag-on-busy-cores.md), and for a fault on busy cores only in the simulation: real nodes still lagged by up to 20.6 s. K35 was never traced, and K29 not run again on forty machines |
 | K27 | [Fixed for a widened column](tables-wait-for-a-second-copy.md), unless the source has a `connector`. After DDL we see no fix that keeps transactions whole |
+| S3-7, F4 | [Fixed in part](needless-stops-of-debezium-sources.md). A group that returns to a block of GTIDs with under 1,000 left still stops its source |
 | K39 | Fixed in part. On overloaded cores [one rebuild kept no row in seven generations](../promise-audit.md). The fix's own pause of scans may have slowed it. `ResumeTest` shows generations that are shorter than a checkpoint |
 | K41, T2 | [Fixed in part](conversion-starts-migrations-over.md). A converted change keeps its share and its limit on disk, but still starts over |
 | W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md) |

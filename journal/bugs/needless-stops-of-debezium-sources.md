@@ -22,5 +22,9 @@ A fill reads no ends, so there a lower GTID with a later time is new. Without th
 | A numbering for each million | Blocks are dealt again when members change |
 | Gaps for every server | One that is restored from a backup could go back into a gap, and no longer stop the source. So only the UUID that the origin has as `group_replication_group_name` gets them |
 
-**Cost.** One query for each run, and up to 16 gaps in a position, which older releases skip. The source still stops for blocks of 2 to 1,000, if its origin is a replica outside the group, or at the first
+**Cost.** One query for each run, and up to 16 gaps in a position, which older releases skip.
+
+**Open (F4).** An independent test (model-run) made about 70 switchovers with kills, resets and truncations, and saw no stop. With blocks of 1,200 it did: a leap is only what is left of the old primary's block, and one of up to 1,000 leaves no gap.
+By default that is about one switchover in a thousand. With gaps for every leap, near GTIDs too would have to be ordered by the members' clocks, which we did not risk. `LogPointsTest.alsoIfItHadLittleLeftOfThat` is expected to fail.
+The source also stops if its origin is a replica outside the group, or at the first
 return to a block that was left before the upgrade, or whose ends have expired.

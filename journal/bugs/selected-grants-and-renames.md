@@ -16,4 +16,7 @@ Tests: `SelectedGrantsTest` and `ColleaguesEditTest`. The cost is more refusals;
 
 M5's fix needed the cluster to remember the rename, and the grant to have moved in that same migration. `GrantMerge.underPossibleNames` now also goes by the three texts alone: if a revoked right is not live and its relation
 has changed since the base, the same right on any relation that the base lacks is refused. Taking all new relations would refuse everybody who pulls a colleague's drop while a third person adds a view, so a folder
-that has the change is asked only about its own new ones. `ColleaguesEditTest.norOneAfterARenameThatIsForgotten` shows it. It can refuse a folder that lacks only a later grant on a view that it has just pulled.
+that has the change is asked only about its own new ones. `ColleaguesEditTest.norOneAfterARenameThatIsForgotten` shows it.
+
+That at first refused a folder which had pulled a drop and an unrelated view, and lacked only a later grant on that, as an independent test (model-run) found (F3). The texts now decide only if the migration that took the right away
+is forgotten, so only then can such a folder be refused. `norOnOneThatTheHistoryShowsToBeUnrelated` shows it.

@@ -84,6 +84,14 @@ public final class Authorship {
                 .findFirst();
     }
 
+    /** The last that took the right away, if that is remembered. */
+    Optional<PastMigration> lastToRevoke(Right right) {
+        return newestFirst.stream()
+                .filter(migration -> Right.before(migration.edits()).contains(right)
+                        && !Right.after(migration.edits()).contains(right))
+                .findFirst();
+    }
+
     /** Those of the rights, which are not live, that somebody else was the last to take out of a grant. */
     List<Right> revokedByOthers(Set<Right> rights, String author) {
         var open = new HashSet<>(rights);

@@ -86,23 +86,28 @@ public final class GrantMerge {
                 .map(authorship::underLaterNames)
                 .filter(later -> Collections.disjoint(later, inFolder))
                 .flatMap(Set::stream);
-        return Stream.concat(remembered, gone.stream().flatMap(this::underPossibleNames))
+        return Stream.concat(remembered, gone.stream().flatMap(right -> underPossibleNames(right, authorship)))
                 .filter(right -> holds(right) && !inFolder.contains(right))
                 .distinct()
                 .toList();
     }
 
     /**
-     * The same right on each live relation that its own may have become, going by the texts alone, as the history is short. Those are
+     * The same right on each live relation that its own may have become. Those are
      * the ones that the base lacks, if its own has changed since. A folder that has that change has the new name too.
+     * If the migration that took the right away is remembered, only a right that it gave can be the same.
      */
-    private Stream<Right> underPossibleNames(Right right) {
+    private Stream<Right> underPossibleNames(Right right, Authorship authorship) {
         String former = right.target();
         if (right.isOnSchema() || live.sqlOf(former).equals(sqlInBase(former))) {
             return Stream.empty();
         }
         boolean hasTheChange = folder.sqlOf(former).equals(live.sqlOf(former));
-        return liveRights.stream()
+        Set<Right> successors = authorship
+                .lastToRevoke(right)
+                .map(past -> without(Right.after(past.edits()), Right.before(past.edits())))
+                .orElse(liveRights);
+        return successors.stream()
                 .filter(other -> other.equals(right.on(other.target()))
                         && sqlInBase(other.target()).isEmpty()
                         && (!hasTheChange || folder.get(other.target()).isPresent()));

@@ -68,6 +68,34 @@ class ColleaguesEditTest {
     }
 
     @Test
+    void norOnOneThatTheHistoryShowsToBeUnrelated() {
+        String view = "CREATE VIEW v AS TABLE pay;";
+        String base = PAY + view + "GRANT SELECT ON v TO ana;";
+        String other = "CREATE VIEW w AS TABLE pay;";
+        String granted = other + "GRANT SELECT ON w TO ana;";
+        for (List<String> bobsAndAnns :
+                List.of(List.of(PAY, PAY + other), List.of(PAY + "CREATE VIEW v AS SELECT 1;", PAY + view))) {
+            GraphText revoked = text(bobsAndAnns.getFirst());
+            GraphText live = text(bobsAndAnns.getFirst() + granted);
+            GraphText anns = text(bobsAndAnns.getLast());
+            var history = new Authorship(
+                    List.of(
+                            new PastMigration(
+                                    2, "bob", 0, Optional.empty(), text(base).editsTo(revoked)),
+                            new PastMigration(3, "bob", 0, Optional.empty(), revoked.editsTo(live))),
+                    0);
+
+            assertThat(new Merge(
+                                    live,
+                                    Optional.of(anns),
+                                    Edits.tracked(text(base).editsTo(anns)),
+                                    history)
+                            .edits())
+                    .isEmpty();
+        }
+    }
+
+    @Test
     void withoutABaseAnotherViewDoesNotTakeTheNameOfHisNewOne() {
         String bobs = PAY + "CREATE VIEW v AS SELECT id AS person, n FROM pay WHERE n IS NOT NULL ORDER BY id";
         String anns = PAY + "CREATE VIEW v AS SELECT count(*), sum(id), max(id), min(id), avg(id) FROM pay HAVING true";
