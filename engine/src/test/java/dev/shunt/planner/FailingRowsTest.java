@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.catchThrowable;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.change.TableChange;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.engine.guard.StoreFailure;
@@ -622,7 +624,7 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
                     "WITH w AS (SELECT id, (SELECT sum(ref::int) FROM events WHERE id = c.id) AS n FROM customers c) SELECT n FROM w JOIN orders o ON o.customer = w.id",
                     "UPDATE orders SET customer = 2"),
             arguments(
-                    "SELECT CASE WHEN id = 1 THEN n END FROM (SELECT id, (SELECT max(ref::int) FROM events WHERE id = c.id) AS n FROM customers c) q",
+                    "WITH w AS (SELECT id, (SELECT max(ref::int) FROM events WHERE id = c.id) AS n FROM customers c), x AS (SELECT * FROM w WHERE id > 0) SELECT n FROM orders o, x WHERE o.customer = x.id",
                     "UPDATE events SET ref = 'none'"),
             arguments(
                     "SELECT (SELECT sum(c.id + " + BAD_SUM + ") FROM customers c WHERE c.id > o.id) FROM orders o",
@@ -653,6 +655,39 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
 
             rig.mirror("UPDATE events SET ref = '7'");
             assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT id, (SELECT sum(ref::int) FROM events WHERE id = o.customer) AS n FROM orders o",
+                "SELECT o.id, (SELECT sum(ref::int) FROM events WHERE id = o.customer) AS n FROM orders o JOIN customers c ON c.id = o.customer",
+                "SELECT (SELECT sum(ref::int) FROM events WHERE id = o.customer) AS n, (SELECT max(ref::int) FROM events WHERE id < o.id) AS m FROM orders o"
+            })
+    void toPutSuchAViewIntoAWithQueryTouchesNoRow(String query) {
+        var planner = new Planner();
+        Plan first = planner.plan(GraphVersion.EMPTY, graph(query), PlannerRig.USUAL, 1);
+
+        Plan edit = planner.plan(
+                first.next(),
+                graph("WITH w AS (%s) SELECT * FROM w".formatted(query)),
+                PlannerRig.USUAL,
+                first.nextFreeNumber());
+
+        assertThat(edit.tables()).extracting(TableChange::changeClass).containsExactly(ChangeClass.METADATA);
+    }
+
+    @Test
+    void itsErrorNamesTheValuesAtFaultAndTheOuterRow() throws SQLException {
+        String query =
+                "WITH w AS (SELECT id, (SELECT sum(1 / (id - 2)) FROM events WHERE id = c.id) AS n FROM customers c) SELECT n FROM w JOIN orders o ON o.customer = w.id";
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(query))) {
+            rig.mirror("INSERT INTO orders VALUES (4711, 2, '1')");
+
+            assertThatThrownBy(() -> rig.read("v"))
+                    .hasMessageContainingAll("division by zero, from a subquery's row (2)", "4711");
         }
     }
 

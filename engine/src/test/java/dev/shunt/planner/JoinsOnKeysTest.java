@@ -218,12 +218,30 @@ CREATE MATERIALIZED VIEW below AS SELECT * FROM v WHERE id = depot
                 "SELECT r.id, (SELECT sum(name::int) FROM depots) FROM routes r, parcels p WHERE r.id <= p.id",
                 "SELECT (SELECT max(name::int) FROM depots WHERE id = r.depot) FROM parcels p, routes r WHERE p.id < r.id",
                 "SELECT p.id FROM parcels p, routes r WHERE p.id < r.id AND (SELECT max(name::int) FROM depots WHERE id = p.route) IS NULL",
+                "SELECT id FROM parcels p WHERE EXISTS (SELECT 1 FROM (SELECT depot, max(code::int) AS n FROM routes GROUP BY depot) g WHERE n > p.id)",
                 "SELECT sum(n) FROM (SELECT (SELECT count(code::int) FROM parcels WHERE id = r.depot + 1) AS n FROM routes r) q",
                 "SELECT sum(n) FROM (SELECT (SELECT count(*) FROM parcels WHERE id = r.code::int) AS n FROM routes r) q",
                 "SELECT sum(n) FROM (SELECT (SELECT count(*) FROM parcels WHERE firm = r.firm AND id = r.code::int) AS n FROM routes r) q"
             })
     void norForTheErrorThatASubqueryCarries(String query) throws SQLException {
         oneWriteReadsNoWholeTable(query);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "(SELECT sum(route) FROM parcels WHERE code::int = r.id)",
+                "(SELECT sum(route) FROM parcels WHERE firm = r.firm AND code::int = r.id)",
+                "(SELECT sum(n) FROM (SELECT route, max(code::int) AS n FROM parcels GROUP BY route) g WHERE n = r.id)"
+            })
+    void oneBadRowOfASubqueryDoesNotReachAllOuterRows(String subquery) throws SQLException {
+        String query = "SELECT sum(n) FROM (SELECT depot, %s AS n FROM routes r) q JOIN depots d ON d.id = q.depot";
+        try (Connection postgres = Postgres.shared().freshDatabase();
+                PlannerRig rig = loaded(postgres, query.formatted(subquery))) {
+            assertThat(rig.rowsTouchedBy("INSERT INTO parcels VALUES (0, 0, 'none', '{a}', 1)"))
+                    .isLessThan(ROWS / 4);
+            rig.verify("after the write");
+        }
     }
 
     @ParameterizedTest

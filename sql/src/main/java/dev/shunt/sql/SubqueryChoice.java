@@ -28,25 +28,27 @@ record SubqueryChoice<T>(Supplier<Binding> fresh, Function<Binding, T> binder, F
                 Optional<T> guarded = unlessTooLarge(binding);
                 Carrying learnt = binding.carrying();
                 Kind values = binding.needlessFailure().isPresent() ? Kind.ALL_VALUES : Kind.VALUES;
-                yield carried(learnt.wants(Kind.LATERALS), way, Set.of(values, Kind.LATERALS))
-                        .or(() -> carried(values == Kind.ALL_VALUES || learnt.wants(values), way, Set.of(values)))
+                yield carried(learnt.wants(Kind.LATERALS), way, learnt.next(Set.of(values, Kind.LATERALS)))
+                        .or(() -> carried(
+                                values == Kind.ALL_VALUES || learnt.wants(values), way, learnt.next(Set.of(values))))
                         .or(() -> guarded)
                         .orElseGet(() -> bind(Subqueries.UNGUARDED));
             }
             case CARRYING_FAILURES ->
-                carried(true, way, Set.of(Kind.ALL_VALUES)).orElseGet(() -> bind(Subqueries.GUARDED));
+                carried(true, way, new Carrying().next(Set.of(Kind.ALL_VALUES)))
+                        .orElseGet(() -> bind(Subqueries.GUARDED));
             case KEEPING_WITNESSES -> unlessTooLarge(fresh.get().with(way)).orElseGet(() -> bind(Subqueries.UNGUARDED));
             case UNGUARDED, UNORDERED -> binder.apply(fresh.get().with(way));
         };
     }
 
     /** Below the level of the mends, a node of the release before could not compute it. */
-    private Optional<T> carried(boolean isWanted, Subqueries way, Set<Kind> kinds) {
+    private Optional<T> carried(boolean isWanted, Subqueries way, Carrying carrying) {
         if (!isWanted || !Mends.areInForce()) {
             return Optional.empty();
         }
         try {
-            return unlessTooLarge(fresh.get().with(way).carrying(kinds))
+            return unlessTooLarge(fresh.get().with(way).carrying(carrying))
                     .filter(bound -> !CarriedKeys.obstructJoinIn(rowsOf.apply(bound)));
         } catch (Carrying.Declined _) {
             return Optional.empty();

@@ -163,10 +163,14 @@ public final class Blueprint {
                     List.of(failure),
                     Optional.empty());
         });
-        if (hazard.rows().instances().size() == 1) {
-            Dependencies.keyOf(hazard.rows()).orElse(List.of()).forEach(key -> check.read(key, view));
+        List<? extends Term> key = hazard.rows().instances().size() == 1 || hazard.isCarried()
+                ? Dependencies.keyOf(hazard.rows()).orElse(List.of())
+                : List.of();
+        key.forEach(part -> check.read(part, view));
+        // The error that a subquery carries has the values at fault in its text.
+        if (!hazard.isCarried() || key.isEmpty()) {
+            Terms.leaves(failure).forEach(leaf -> check.read(leaf, view));
         }
-        Terms.leaves(failure).forEach(leaf -> check.read(leaf, view));
         return check.shape().id();
     }
 

@@ -67,7 +67,7 @@ final class CarriedErrors {
                         .toList());
     }
 
-    private static boolean isIn(Term term) {
+    static boolean isIn(Term term) {
         return term instanceof Term.Call call
                 && (call.function() == Function.UNLESS_FAILED
                         || call.arguments().stream().anyMatch(CarriedErrors::isIn));

@@ -38,6 +38,10 @@ public record NormalView(
 
     /** The view fails while {@code failure}, a text as from FAILURE_OF, is not NULL for one of {@code rows}. */
     public record Hazard(Rows rows, Term failure) {
+        public boolean isCarried() {
+            return CarriedErrors.isIn(failure);
+        }
+
         /** That of the check which watches it. */
         public Identity checkId() {
             return Identity.of("check").and(rows.id()).and(failure.id());

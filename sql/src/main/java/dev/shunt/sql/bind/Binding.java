@@ -16,7 +16,6 @@ import dev.shunt.value.Zone;
 import java.time.Instant;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.function.Supplier;
 
 /** What all parts of one statement or definition share while it is bound. */
@@ -34,7 +33,7 @@ public final class Binding {
     private Optional<String> view = Optional.empty();
     private Optional<SourceError> needlessFailure = Optional.empty();
     private Subqueries subqueries = Subqueries.GUARDED;
-    private Carrying carrying = new Carrying(Set.of());
+    private Carrying carrying = new Carrying();
 
     private Binding(Schema schema, Typing typing, Parameters parameters, Optional<Execution> execution) {
         this.schema = schema;
@@ -78,8 +77,8 @@ public final class Binding {
         return this;
     }
 
-    public Binding carrying(Set<Carrying.Kind> kinds) {
-        carrying = new Carrying(kinds);
+    public Binding carrying(Carrying failures) {
+        carrying = failures;
         return this;
     }
 

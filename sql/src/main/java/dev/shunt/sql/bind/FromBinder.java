@@ -73,7 +73,7 @@ public final class FromBinder {
         var leftScope = new SelectScope(lateral, left);
         FromClause right = bind(join.right(), leftScope.forSubqueries());
         Binding binding = environment.binding();
-        List.of(left, right).forEach(side -> binding.carrying().noteReaderOf(side.relation(), binding.isDefinition()));
+        List.of(left, right).forEach(side -> binding.carrying().noteJoinOf(side.relation(), binding.isDefinition()));
         return new JoinBinder(environment, join, left, right).bind(leftScope.meanings(right.relation()));
     }
 

@@ -25,7 +25,10 @@ public final class QueryBinder {
 
     /** A query in FROM or WITH. */
     static BoundQuery bindSource(Query query, boolean lateral, Environment environment) {
-        return environment.binding().carrying().withinFrom(lateral, () -> bind(query, environment));
+        return environment
+                .binding()
+                .carrying()
+                .withinFrom(query, lateral, () -> bind(query, environment), BoundQuery::relation);
     }
 
     /** Leaves bare literals UNKNOWN, for a caller that knows what type it wants. */

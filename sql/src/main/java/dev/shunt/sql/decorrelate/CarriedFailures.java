@@ -4,10 +4,12 @@ import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.Relation;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.Type;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -25,6 +27,8 @@ import java.util.List;
  * right. If one does, the whole is a formula that fails, and is watched like any other over the rows that reach it.
  */
 final class CarriedFailures {
+    private static final long LONGEST_VALUE = 60;
+
     private CarriedFailures() {}
 
     /** The same rows wherever nothing fails. */
@@ -49,7 +53,31 @@ final class CarriedFailures {
 
     /** The least error of a place's rows, so that all nodes name the same one. For an error of the outer row, NULL if it has no rows. */
     static AggregateCall leastOf(FailingRows.Place place) {
-        return least(place.isOfOuterRow() ? Expression.ONE : place.error());
+        return least(place.isOfOuterRow() ? Expression.ONE : withValuesAtFault(place.error()));
+    }
+
+    /** The check sees only the outer row, so the error itself says which inner row to mend. That of a further subquery does already. */
+    private static Expression withValuesAtFault(Expression error) {
+        if (holdsCarried(error)) {
+            return error;
+        }
+        var parts = new ArrayList<>(List.of(error));
+        Relations.leaves(error)
+                .filter(Expression.Column.class::isInstance)
+                .distinct()
+                .forEach(column -> {
+                    parts.add(new Constant(parts.size() == 1 ? ", from a subquery's row (" : ", ", Type.TEXT));
+                    var text = new Call(Function.CAST, List.of(column), Type.TEXT);
+                    parts.add(new Call(Function.LEFT, List.of(text, new Constant(LONGEST_VALUE, Type.INT)), Type.TEXT));
+                });
+        parts.add(new Constant(")", Type.TEXT));
+        return new Call(Function.CONCAT, List.copyOf(parts), Type.TEXT);
+    }
+
+    private static boolean holdsCarried(Expression expression) {
+        return expression instanceof Call call
+                && (call.function() == Function.UNLESS_FAILED
+                        || call.arguments().stream().anyMatch(CarriedFailures::holdsCarried));
     }
 
     static AggregateCall least(Expression value) {

@@ -1,8 +1,13 @@
 package dev.shunt.sql.decorrelate;
 
 import dev.shunt.algebra.Relation;
+import dev.shunt.sql.syntax.Query;
+import java.util.Collections;
 import java.util.EnumSet;
+import java.util.IdentityHashMap;
+import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Which subqueries {@linkplain CarriedFailures carry their failures} in one binding of a view or statement, and what it learns of that. */
@@ -29,11 +34,30 @@ public final class Carrying {
     private boolean hasFailingLateral;
     private boolean hasCheckedKey;
     private boolean inValue;
-    private boolean inFrom;
     private boolean inLateral;
 
-    public Carrying(Set<Kind> carried) {
+    /** The queries in FROM or WITH whose rows are joined later, and that have a correlated subquery which can fail on bad input. */
+    private final Set<Query> joinedSources;
+
+    /** All queries that have such a subquery, by their rows. */
+    private final Map<Relation, Query> failingSources = new IdentityHashMap<>();
+
+    private boolean inJoinedSource;
+    private boolean sourceFails;
+
+    /** One that carries nothing. */
+    public Carrying() {
+        this(Set.of(), Collections.newSetFromMap(new IdentityHashMap<>()));
+    }
+
+    private Carrying(Set<Kind> carried, Set<Query> joinedSources) {
         this.carried = carried;
+        this.joinedSources = joinedSources;
+    }
+
+    /** For another binding of the same text. */
+    public Carrying next(Set<Kind> kinds) {
+        return new Carrying(kinds, joinedSources);
     }
 
     public boolean covers(Kind kind) {
@@ -50,20 +74,27 @@ public final class Carrying {
     }
 
     /** Binds a query in FROM or WITH. */
-    public <T> T withinFrom(boolean lateral, Supplier<T> binding) {
-        boolean wasInFrom = inFrom;
+    public <T> T withinFrom(Query query, boolean lateral, Supplier<T> binding, Function<T, Relation> rowsOf) {
+        boolean wasJoined = inJoinedSource;
         boolean wasInLateral = inLateral;
-        inFrom = true;
+        boolean failed = sourceFails;
+        inJoinedSource = joinedSources.contains(query);
         inLateral |= lateral;
+        sourceFails = false;
         T bound = binding.get();
-        inFrom = wasInFrom;
+        if (sourceFails) {
+            failingSources.put(rowsOf.apply(bound), query);
+        }
+        inJoinedSource = wasJoined;
         inLateral = wasInLateral;
+        sourceFails = failed;
         return bound;
     }
 
-    /** Whether what is being bound has a reader that may drop its rows or ignore a column, of which its guards know nothing. */
-    boolean awaitsReader() {
-        return inFrom && !inValue && !inLateral;
+    /** For a correlated subquery that can fail on bad input: whether a join further out may drop the rows that ask for it. */
+    boolean awaitsJoin() {
+        sourceFails |= !inValue && !inLateral;
+        return inJoinedSource && !inValue && !inLateral;
     }
 
     /** A guard within a subquery is made before anything is known of the rows that ask for that, so it would be in the way. */
@@ -99,8 +130,11 @@ public final class Carrying {
         hasCheckedKey = true;
     }
 
-    /** A later join or query may drop rows for which the LATERAL subqueries in these have been computed. */
-    public void noteReaderOf(Relation rows, boolean inView) {
+    /** A join may drop rows for which the subqueries in these have been computed. */
+    public void noteJoinOf(Relation rows, boolean inView) {
+        if (!failingSources.isEmpty()) {
+            noteSourcesIn(rows);
+        }
         if (!hasFailingLateral || !LateralInputs.isIn(rows)) {
             return;
         }
@@ -115,5 +149,16 @@ public final class Carrying {
 
     boolean hasFailingLateral() {
         return hasFailingLateral;
+    }
+
+    /** Beneath any other operator, all rows are used. */
+    private void noteSourcesIn(Relation rows) {
+        if (failingSources.containsKey(rows)) {
+            joinedSources.add(failingSources.get(rows));
+            want(Kind.VALUES);
+        }
+        if (rows instanceof Relation.Project || rows instanceof Relation.Filter) {
+            noteSourcesIn(rows.inputs().getFirst());
+        }
     }
 }

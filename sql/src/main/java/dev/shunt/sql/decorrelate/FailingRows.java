@@ -256,6 +256,8 @@ final class FailingRows {
             Expression other = key.argument(1 - side);
             if (Facts.canFail(value)) {
                 List<Expression> anchor = List.of(readsRow(value) ? value : other);
+                // Without that key, one failing row would reach all outer rows, and fails for them all in any case.
+                risksProduct |= readsRow(value) && !readsRow(other);
                 // If other keys tie the two sides, such as a tenant, each failing row would meet all that those leave
                 // it.
                 var tables = new TiedTables(rows);

@@ -89,7 +89,7 @@ public final class Subquery {
     public void keepExists(boolean wanted) {
         if (isPlain(query)) {
             keepExists(query, wanted);
-        } else if (carries(query)) {
+        } else if (carriesSearch()) {
             keep(exists(), wanted);
         } else {
             keepExists(asked(), wanted);
@@ -134,7 +134,7 @@ public final class Subquery {
         return enclosing.carrying().coversValue(fallsShort);
     }
 
-    /** ANY finds its rows by the test. Its errors cannot, so they need a key of their own. */
+    /** ANY finds its rows by the test, and a semi join may be made on read. Their errors are stored, so they need a key of their own. */
     private boolean carriesSearch() {
         boolean carries = carries(query);
         if (carries && isTiedWithoutKey(query)) {
@@ -153,7 +153,7 @@ public final class Subquery {
         Correlation correlation = correlation(part);
         return enclosing.hasUntiedTables()
                 || (!correlation.references().isEmpty()
-                        && (enclosing.carrying().awaitsReader()
+                        && (enclosing.carrying().awaitsJoin()
                                 || !Keyed.findsRowsByKey(part, correlation)
                                 || LateralInputs.isIn(part)));
     }
@@ -287,7 +287,13 @@ public final class Subquery {
         // that.
         boolean refersFurtherOut = Relations.parameters(relation).stream()
                 .anyMatch(parameter -> parameter.index() < 0 && !meanings.containsKey(parameter));
+        // Such an error would reach all outer rows at once, where a change of the value reaches few.
+        boolean losesItsTie = !correlation(relation).references().isEmpty()
+                && places.orElse(List.of()).stream()
+                        .anyMatch(place -> !place.isOfOuterRow()
+                                && correlation(place.rows()).references().isEmpty());
         if (places.isEmpty()
+                || (losesItsTie && enclosing.guardsSubqueries())
                 || refersFurtherOut
                 || enclosing.carrying().isInLateral()
                 || (enclosing.carrying().isNarrowedFromOutside() && isTiedWithoutKey(relation))) {
