@@ -19,4 +19,8 @@ So once any epoch took 2 s, whatever its rows, parts fell to the least size of 1
 
 **Cost.** While parts take over 1.2 s, every fourth epoch moves next to nothing of the load. With slow epochs and costly rows, an epoch is about 0.8 s longer than it was.
 
-**Test.** `EndlessLoadsTest`.
+**On real nodes.** Two clusters of three ran side by side on four cores, and were frozen for 300 ms of every 320. Without the fix, a load moved 2,011 rows in 126 s, in parts of 100. With it, 21,166 rows in 136 s. That was a single run.
+
+**What is left.** In that run the fixed cluster also moved only 1,100 rows in one stretch of 65 s. It was not traced. Parts do stay small while they take over 0.8 s longer than a probe, whatever the cause: `PartSizeTest`'s last case, which is expected to fail.
+
+**Tests.** `EndlessLoadsTest` and `PartSizeTest`.
