@@ -9,6 +9,8 @@ Revocations held for the statements that the test tried, but not for two others.
 
 **Fix.** Every statement on data confirms the users before it is judged, and so does a subscription before it sends a row. The console and the commands for outages cannot demand that, so they try for a second before they refuse.
 
+The first form confirmed before marks too, which stopped them for 2 to 3 s in a failover. An independent test of the fix (model-run) found that, and marks no longer wait.
+
 **Cost.** While no coordinator answers, a writing statement in a transaction waits for one, where only its commit did. The wait can be cancelled, and counts towards `statement_timeout`.
 
 **Tests.** Four cases of `RevokedLoginsTest`, from `soItIsIfTheyAllowMore` on.

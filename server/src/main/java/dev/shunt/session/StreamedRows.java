@@ -113,7 +113,10 @@ public final class StreamedRows implements RowCursor {
     }
 
     private void gave(int rows) {
-        beforeGiving.run();
+        // A mark alone tells nothing of the view's rows.
+        if (rows > 1 || !subscription.isAtMark()) {
+            beforeGiving.run();
+        }
         waited = false;
         left = isFetch && subscription.isAtMark() ? 0 : left - rows;
     }

@@ -63,7 +63,7 @@ record SubscribeStatements(
                 new Subscription(database, feeds, view, after.map(Bookmark::parse), access::granteesToReadBy);
         block.portals().add(subscription::close);
         var told = new AtomicReference<Optional<String>>(Optional.empty());
-        Runnable requireRight = access.watch(view);
+        Runnable requireRight = access.watchWhileIdle(view);
         Runnable beforeWaiting = () -> {
             requireRight.run();
             Optional<String> obstacle = subscription.obstacle();
@@ -77,7 +77,7 @@ record SubscribeStatements(
         };
         return new Result.Rows(
                 subscription.fields(),
-                new StreamedRows(subscription, cancellation, beforeWaiting, requireRight),
+                new StreamedRows(subscription, cancellation, beforeWaiting, access.watch(view)),
                 count -> "SELECT " + count);
     }
 

@@ -118,6 +118,16 @@ class RevokedLoginsTest {
         assertThatThrownBy(beforeARow::run).hasMessageContaining("permission denied");
     }
 
+    @Test
+    void aSubscriptionWaitsForNoCoordinatorWhileItHasOnlyMarks() {
+        Runnable idle = new Access(logIn(), new LiveGrants(new FakeDatabase(ServerRig.TABLES))).watchWhileIdle("item");
+        atTheCoordinator = withRole(Role.NONE);
+
+        idle.run();
+
+        assertThat(known).as("the users, had it asked for them").isEqualTo(BEFORE);
+    }
+
     /** As for the console, which must also open while there is no coordinator. */
     @Test
     void aRoleIsNotRefusedByWhatANodeRemembersIfItCanAsk() {

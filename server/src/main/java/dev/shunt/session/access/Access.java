@@ -16,6 +16,7 @@ import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
@@ -199,6 +200,15 @@ public final class Access {
      * may also be the one that adds rows which the user must not see.
      */
     public Runnable watch(String view) {
+        return watch(view, this::confirmedAccount);
+    }
+
+    /** The same while no row is sent. It does not wait for a coordinator, so that marks go on through a failover. */
+    public Runnable watchWhileIdle(String view) {
+        return watch(view, login::requireAccount);
+    }
+
+    private Runnable watch(String view, Supplier<Users.Account> account) {
         if (login instanceof Login.Trusted) {
             return () -> {};
         }
@@ -213,7 +223,7 @@ public final class Access {
                 Grants known = live.known();
                 long now = System.nanoTime();
                 if (known != passed || now - passedAtNanos > WATCH_INTERVAL.toNanos()) {
-                    if (!meetsNow(confirmedAccount(), need)) {
+                    if (!meetsNow(account.get(), need)) {
                         throw refusal(need);
                     }
                     passed = known;
