@@ -36,3 +36,6 @@ Before the two finds of the independent test were mended, other drawn views went
 - A subquery without a key scans its table's index once more for each write.
 - To extract such a `WITH` query into a view of its own builds it again, where it was metadata: that view fails for more rows. No view of the shipped workloads carries a failure, and their changes keep their classes.
 - `shunt verify` runs the text as a query, which can still fail for a `LATERAL` subquery before a join where the view answers.
+
+**Two of these are regressions,** which an independent test (model-run) found and which we kept. With a coarse key, an inequality or a range join, one bad row among 1 to 2 million outer rows delayed other views by 1.4 to 5.1 s,
+where the view had given its error in 0.4 s. And the extraction above had been metadata. `oneBadRowDoesNotReachAllOuterRowsOfItsTenant` and `toExtractAJoinedWithQueryTouchesNoRow` are expected to fail.

@@ -691,6 +691,26 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
         }
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A joined WITH query carries its failure, and a view of its own has a guard",
+            withExceptions = AssertionError.class)
+    void toExtractAJoinedWithQueryTouchesNoRow() {
+        String source = "SELECT id, (SELECT sum(ref::int) FROM events WHERE id = c.id) AS n FROM customers c";
+        String reader = "SELECT n FROM w JOIN orders o ON o.customer = w.id";
+        var planner = new Planner();
+        Plan first = planner.plan(
+                GraphVersion.EMPTY, graph("WITH w AS (%s) %s".formatted(source, reader)), PlannerRig.USUAL, 1);
+
+        Plan edit = planner.plan(
+                first.next(),
+                graph(reader + "; CREATE MATERIALIZED VIEW w AS " + source),
+                PlannerRig.USUAL,
+                first.nextFreeNumber());
+
+        assertThat(edit.tables()).extracting(TableChange::changeClass).containsOnly(ChangeClass.METADATA);
+    }
+
     /** As a coordinator does once the level is raised, with the planner that it had before. */
     @ParameterizedTest
     @FieldSource("CARRIED")

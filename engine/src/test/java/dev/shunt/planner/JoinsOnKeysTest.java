@@ -13,6 +13,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.FieldSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** However a join on keys is worded, the work for it grows with the tables, and not with their product. */
 class JoinsOnKeysTest {
@@ -242,6 +243,14 @@ CREATE MATERIALIZED VIEW below AS SELECT * FROM v WHERE id = depot
                     .isLessThan(ROWS / 4);
             rig.verify("after the write");
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A carried error reaches every outer row that uses it",
+            withExceptions = AssertionError.class)
+    void oneBadRowDoesNotReachAllOuterRowsOfItsTenant() throws SQLException {
+        oneBadRowOfASubqueryDoesNotReachAllOuterRows("(SELECT max(code::int) FROM parcels WHERE firm = r.firm)");
     }
 
     @ParameterizedTest
