@@ -134,7 +134,7 @@ final class DistinctValues {
         }
         List<StoreInput> inputs = scope.holderOf(store.id()).isPresent()
                 ? List.of()
-                : scope.added().get(store.id());
+                : scope.added().getOrDefault(store.id(), List.of());
         boolean isPassedOn = !inputs.isEmpty()
                 && (store instanceof Store.Groups groups
                         ? position < groups.keyWidth()
