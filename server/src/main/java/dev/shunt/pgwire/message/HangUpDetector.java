@@ -13,7 +13,7 @@ import java.util.function.Supplier;
  * stream cannot be seen. But a closed socket answers a message with a reset, and the next write then fails. Safe from any thread.
  */
 public final class HangUpDetector {
-    /** A look takes a millisecond, which a busy connection should not pay for each commit. */
+    /** Looking takes two milliseconds, which a busy connection should not pay for each commit. */
     private static final Duration LOOK_HOLDS_FOR = Duration.ofMillis(100);
 
     private static final Duration PROBE_HOLDS_FOR = Duration.ofMillis(400);
@@ -52,7 +52,7 @@ public final class HangUpDetector {
         long now = System.nanoTime();
         if (!hungUp && now - presentUntilNanos >= 0) {
             long pausesSoFar = pauses.getAsLong();
-            switch (look.get()) {
+            switch (lookTwice()) {
                 case NOTHING -> {
                     pausesSeen = pausesSoFar;
                     presentUntilNanos = now + LOOK_HOLDS_FOR.toNanos();
@@ -67,6 +67,12 @@ public final class HangUpDetector {
             }
         }
         return hungUp;
+    }
+
+    /** The JDK lets a read time out without asking the socket, if its thread loses the processor for that millisecond. */
+    private Frontend.Ahead lookTwice() {
+        Frontend.Ahead first = look.get();
+        return first == Frontend.Ahead.NOTHING ? look.get() : first;
     }
 
     /** On another thread, as a client that is still sending may not be reading. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.List;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -20,6 +21,14 @@ class HangUpDetectorTest {
     @Test
     void aClientThatIsStillThereIsServed() {
         assertThat(isHungUp(OutputStream.nullOutputStream())).isFalse();
+    }
+
+    @Test
+    void oneLookThatTimesOutProvesNothing() {
+        var looks = List.of(Frontend.Ahead.NOTHING, Frontend.Ahead.THE_END).iterator();
+
+        assertThat(new HangUpDetector(looks::next, new Backend(OutputStream.nullOutputStream()), () -> 0).isHungUp())
+                .isTrue();
     }
 
     private boolean isHungUp(OutputStream client) {
