@@ -13,7 +13,7 @@ We read the 23 contradictions again against today's documents. One is left: P23 
 | W2 | A hold that outgrows its disk is rolled back | Restored: it [gives up its rows, and stays](bugs/admitted-change-rolled-back.md) |
 | W3 | One costly row rolls a change back | [Tried, and undone](bugs/admitted-change-rolled-back.md). A known issue |
 | W1, W17 | A conversion stops all nodes, and starts migrations over beyond their budget | From `b213ac10` the upgrade is a rolling one. Earlier releases had another engine, whose state cannot be kept; their migrations [now keep their limits](bugs/conversion-starts-migrations-over.md) |
-| W4 | A view may fail for any row that it reads | See [K12](which-rows-may-fail.md) |
+| W4 | A view may fail for any row that it reads | [Restored for the nine known forms](carried-failures.md). The rest are known issues |
 | W7 | Debezium rests on premises | The source [compares its rows with the origin's](bugs/what-no-record-tells.md). That a wrong row can land first is a known issue |
 | W14, W16 | Slow links, lost zones, slow disks and backfills' last seconds | [K20](bugs/elections-on-slow-disks.md) and [K34](bugs/thin-links-were-called-slow.md) are fixed. A lost zone and a mildly slow node are known issues |
 | W9, W21 | Some sources are refused or stop, and clients cannot write to their tables | A choice: otherwise a table could differ from its origin in silence |

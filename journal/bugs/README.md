@@ -17,6 +17,7 @@ None of these has a test that is expected to fail, but for I4, D3, K49, K54 and 
 | K16, K17, D3, O1 | What happened under `b213ac10`, or what no survivor knows, was never recorded. A sole node whose disk is too full for a snapshot can still need its backup |
 | K49, K53 | A node on loopback is not checked; demanding that broke programs that give only a password, and was undone. Behind a proxy, a client can delay first logins |
 | The pool | The node's own work [is outside the pool](../one-memory-pool.md) |
+| O4-1 | [Fixed](old-literal-outlived-the-upgrade.md), but for the time until the cluster's own migration has swapped. No test |
 | L2-3 | [Unguarded below level 5](unready-hold-shows-live-rows.md) |
 
 ### The rest
@@ -31,8 +32,8 @@ None of these has a test that is expected to fail, but for I4, D3, K49, K54 and 
 | W2, W3 | [A hold is now freed, and not rolled back; W3's fix was undone](admitted-change-rolled-back.md) |
 | K32, K45, K46 | Fixed in part. Left are [the time with both versions](admitted-change-held-writers-back.md), a patch that fails with no join, ranking or window below it, and [a hold between two checkpoints](uncounted-key-passed-max-disk.md) |
 | K18, K25, K44 | Fixed in part. What is left has a test that is expected to fail |
-| K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, of which those of K34, K36 and K43 have tests. K30's delays and K34's report of 0 kB/s were never traced |
-| K12, T4, W4 | [Fixed in part](subquery-failed-for-unused-rows.md): all nine forms of T4 answer. Subqueries whose error cannot be carried without a product keep their guards, and an order that decides no row is still not evaluated |
+| K24, K30, K34, K36, K42, K43 | Fixed, but for remainders that their files name, of which those of K34, K36 and K43 have tests. K34's report of 0 kB/s was never traced. [K30's second fix](long-replay-after-a-restart.md) was not run again on cores as crowded |
+| K12, T4, W4 | [Fixed in part](subquery-failed-for-unused-rows.md): all nine forms of T4 answer. Subqueries whose error cannot be carried without a product keep their guards, and an order that decides no row is still not evaluated. **The fix has two regressions, which we keep,** as a view that cannot be read was worse: [a refactor that is now a backfill, and a bad row that reaches all outer rows](../carried-failures.md) |
 | K47, T7 | [Fixed for cores that have been measured](first-change-late-on-slow-cores.md). The rest, and T7's original input, are expected to fail |
 | K48 | [Tried](changes-that-fit-are-refused.md). Each way that we found would pass a budget |
 | O2-8, P2-5, R3-9 | Costs of fixes that we keep: a sink whose columns changed under `b213ac10` while its broker was away needs a reset, a small node refuses some long statements that it ran before, and [crowds on long rows wait for minutes](waiting-scans-kept-long-rows.md) |
@@ -48,8 +49,10 @@ Nor is it one that a plain `revert` is refused after a migration of only sources
 - Beside hot rows and repeated `COPY`s, a `DELETE` outside a load once waited 9.5 s.
 - A keyless table is compared in one transaction, of 5 s for 150,000 rows.
   A quiet MySQL source without heartbeats once said `fresh`, which is right for 10 s after a transaction. The comparison rightly stops at MySQL's `YEAR` 0000, which Debezium sends as another number. A date in the year 0 was not tried.
-- A repeated group of a pattern keeps stale captures. `a{01}` matches nothing. A sum of only `-0` is `0`. `to_timestamp` ignores `TZM` without `TZH`. A CSV's last value `\.`, with no newline, ends the data.
-- A conversion may mishandle a linked `log` or `shards`. A stray `import/` folder may hide a node's data. The scrub does not read the log. A source's lag goes by one node's clock.
+- After a failover, two promotions read 685,000 rows where 486,000 were needed, and `history` called under 8,000 redone. A paced hold that was admitted on an empty table may have no pace when it is promoted.
+- An incremental macro that has `{{ this }}` only in a comment may pass the check of dbt's filters. **The last fixes for dbt were never run with dbt itself,** whose adapter for PostgreSQL could not be installed.
+- `diff` once said that no version was held, just after an `apply --hold` that probably changed nothing. On overloaded cores a rebuild beside heavy writes and faults had not ended after 200 s. Just after `upgrade --finish`, a node of `b213ac10` briefly coordinated before it stopped.
+- A conversion may mishandle a linked `log` or `shards`. The scrub does not read the log. A source's lag goes by one node's clock.
 
 ## What has been checked
 | Independent test (model-run) | Found |
@@ -63,8 +66,14 @@ Nor is it one that a plain `revert` is refused after a migration of only sources
 | Of restores, vouches and the upgrade | D2-1 to D2-3, one of them a regression |
 | Of `8c36e1e0`: histories against all promises, sources and sinks, and rights and limits, for about an hour each | 21: H3-1 to H3-3, S3-1 to S3-8, R3-1 to R3-10. All are fixed. Their leads gave R3-11 to R3-13 |
 | Of the fixes of sources, packed values, planned stops and the planner | Three, one of them a regression. S3-5's first fix had missed its usual timing. All are fixed |
-| Of admission and holds | Five, four of them caused by the fixes. One fix was undone, one find is fixed in the simulation only, and three are open |
+| Of admission and holds | Five, four of them caused by the fixes. One fix was undone, and the other finds are fixed, one in the simulation only |
 | Of the lag window, relays and saved progress | [L3-1](grant-is-late-after-a-cut.md) and [L3-2](first-large-transaction-had-no-allowance.md), which are fixed |
+| Of `19af1615`: histories against all promises, clients and connectors, and operators' tools, for about 55 minutes each | Ten, all fixed: H4-1, C4-1 to C4-5, and O4-1 to O4-4. Four gave wrong answers, three ended nodes, and none lost a write |
+| Of the fixes of holds, conversions, folders and sources | Four, one of them a regression. All are fixed but F4 |
+| Of the fixes of subqueries, late rights, users and memory | Five, four of them regressions. Two of those are fixed only in part. About 60,000 reads of views equalled PostgreSQL's |
+
+Six rolling upgrades from `b213ac10`, on three and five nodes with kills and ways back, lost none of 18,845 acknowledged writes and gave no wrong read. The last two were to `c87291b4`. Their times were not judged.
+The folders and backups of all four releases opened whole, but for the folders of `165e749`, which are refused by name.
 
 No independent test has tried the fixes of P2-3, P2-7, P2-8, L2 and D2, or those of H3-2, H3-3, R3-4 to R3-13, L3-2, K23, K32, K34, K43 to K46, N-R1, N-R2, the remainders of D1 and D3, the wiped founder, and resumed rounds.
 With the fix taken out, the tests of these bugs of sources were seen to fail: I1 to I18; K4 to K9 and K22; S2-3 to S2-8, and S2-1's table without a key. I2, I8 and I18 share one test, which fails at its first table. S2-2, S2-9 and S2-10 were not tried.
@@ -76,7 +85,7 @@ Nor did `scripts/soak-sources 30` once all types were compared: 36 kills and 108
 At `fdb6fd53`, all 27 probes of sources pass. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
 Of the 77 other probes, 76 pass at `58ac615a`. A6's waits for a call that `apply` no longer makes; `late_sources` of the promise check replaces it, and fails at `b213ac10`.
 
-[The promise check's runs](../promise-audit.md) are recorded apart. What the fixes cost in speed is not measured.
+[The promise check's runs](../promise-audit.md), [what the fixes cost](../cost-of-the-fixes.md) and [the weakened promises](../weakened-promises.md) are recorded apart.
 
 ### Tests that changed
 T8: `DebeziumOrderIT` now has successors to `DebeziumStallsIT`'s cases of a new column, of emptied partitions (one of which was expected to fail, and passes) and of changes that have expired. Those of timers and of `filtered` have no subject any more. Its backlog is still a third as long.
@@ -288,3 +297,10 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [No budget could be used on a table with rows of a few kB (R3-7)](long-rows-gave-no-samples.md)
 - [A change of rights was late just after a link was cut (L3-1)](grant-is-late-after-a-cut.md)
 - [On an idle cluster, a large transaction had no allowance (L3-2)](first-large-transaction-had-no-allowance.md)
+- [After an upgrade, a view kept the old meaning of a literal (O4-1, O4-3, O4-4)](old-literal-outlived-the-upgrade.md)
+- [A default that `b213ac10` had accepted kept its backup from being restored (O4-2)](old-default-kept-a-backup-shut.md)
+- [Subscribers that stopped reading at different times ended a node (C4-1)](stalled-subscribers-kept-pages.md)
+- [A repeated group kept an earlier round's text, and three smaller misreadings](stale-groups-of-a-pattern.md)
+- [A folder named `import` hid a node's data, or was deleted](folder-named-import.md)
+- [The estimate threw for groups over a table of the same change](estimate-failed-for-a-new-table.md)
+- [A queued update was committed 450 ms after its client had closed](one-look-missed-a-closed-client.md)

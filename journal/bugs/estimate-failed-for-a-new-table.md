@@ -1,4 +1,4 @@
-# The estimate threw for groups over a table of the same change (F4-5)
+# The estimate threw for groups over a table of the same change
 
 **Found by** an independent test of fixes (model-run). `b213ac10` has it too.
 
