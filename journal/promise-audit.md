@@ -856,7 +856,7 @@ It had no window, and was admitted with an estimate of 159 s and a bound of 577 
 
 ## 2027-01-06: after that check
 Later came three fixes to how an `apply` is taken up, and [one for a write during a backfill](bugs/buffered-write-ends-a-migration.md). After the first, at 90724015, a tester ran `team` with seed 720185, and all its promises held.
-Not run in this round's last days: the scripts in the first list of findings for faults, the referee on `larkspur` with faults, a second new seed of its failovers at the full rate,
+Not run since that check: the scripts in the first list of findings for faults, the referee on `larkspur` with faults, a second new seed of its failovers at the full rate,
 and three new seeds for each of `large`, `large_faults`, `mixture`, `steps`, `heavy` and `budgets`.
 
 At fd2249aa, 20 of the 21 probes on lost data passed. That of S1 could not run, for want of a Python module.
@@ -877,7 +877,7 @@ The second had more snapshots, and took 74 s there on a busier machine. Its long
 ## 2027-01-06: the checks of faults at 2bf98133, and thirteen scenarios at da91cc77
 The two commits differ only in documents. The machine's load was 27 to 152 on 32 cores. Nothing was repeated.
 
-**The black-box checks of faults from before this round** all passed: the twelve scripts for single defects, and the scenarios `rolling_restart`, `grow`, `replace_all`, `overlapping`, `storm` (seed 40117), `source`, `backup`, `source_backup` and `slow_node`.
+**The black-box checks of faults that were written earlier** all passed: the twelve scripts for single defects, and the scenarios `rolling_restart`, `grow`, `replace_all`, `overlapping`, `storm` (seed 40117), `source`, `backup`, `source_backup` and `slow_node`.
 
 **The promise check**, run by a tester of the core with `--seed 80311` on four shared cores, had 52,040 transactions, 71,080 reads and 195 changes. There was no wrong answer and no lost write.
 

@@ -49,7 +49,7 @@ the unwatched sum, and replaced one bug that changed no plan. That run also let 
 happened not to show it. Twenty are now drawn.
 
 The two that are missed will stay so. Subqueries become joins in the binder, which the plain evaluation shares. And 0 equals -0, so
-telling them apart would raise false alarms wherever SQL may show either. The round's other fixes were not undone: they concern
+telling them apart would raise false alarms wherever SQL may show either. The other fixes were not undone: they concern
 refusals, reverts, or sums that 28 rows do not reach.
 
 **False alarms:** none in 750 random chains of edits, the 350 queries of `QueriesAsViewsTest`, or 37 queries written to have ties, rounding
