@@ -114,6 +114,10 @@ An independent review (model-run) read the changes to these from `b213ac10` to `
 | `FakeDatabase` | Yes. It refuses a replaced row as the ledger does, and recounts are still tested, by doubts |
 | `ConnectorIT`, `DebeziumOrderIT`, `WrongVouchIT`, `planner/Scenario` | Yes. Only their set-up changed, and cases were added |
 
+Another read those from `19af1615` to `1779c55a`, and found none weaker. T5 passes at eight rates, T7's input is back as an expected failure, and T9's bound is in `LagBesideABuildTest`.
+T12's earlier model of cost is not restored: its neighbouring case takes 14.4 s under that. A harder input was added instead.
+`FailingRowsTest` holds both sides of an `ORDER BY` that decides no row: today's answer passes, and PostgreSQL's error is expected to fail.
+
 T3: `MemoryBudgetIT` [reads the kernel's peak again](short-spike-passed-the-memory-test.md). The six older probes that could no longer run have successors, which pass. None was run against its bug at `40f579d`.
 
 | Probe | Why it could not run | Successor |
