@@ -1,7 +1,7 @@
 # What the fixes after `b213ac10` cost
 
-**Shunt is slower with them.** The changes of `parcels` take 16% longer, and its change 09 nearly twice as long. Larkspur's first build takes 26% longer, and during its changes the p99 of
-acknowledgements is 174 ms instead of 78, which misses the target of 100 that the release reached. The median steady acknowledgement takes about 2 ms longer in both. Lag is as it was.
+**Shunt is slower with them.** The changes of `parcels` take 16% and 17% longer in two comparisons, and its change 09 about 1.9 s instead of 1.1. Larkspur's first build takes 26% longer, and during its changes the p99 of
+acknowledgements is 174 ms instead of 78, which misses the target of 100 that the release reached. The median steady acknowledgement takes up to 2 ms longer. Lag is about as it was.
 
 No cause was traced, and nothing was done to win the time back. Commits after those named here were not timed.
 
@@ -14,7 +14,33 @@ No cause was traced, and nothing was done to win the time back. Commits after th
 Each table is from one otherwise idle virtual machine of 32 cores and 128 GiB. The two commits alternated, three runs each, with new rows and no warm-up. All runs are here, in order.
 All held the rate, no read failed and no invariant broke; contents were not compared. The last column is bold if every new run was worse than every old one.
 
+## `parcels` at `84b1a0e7`
+
+| | `b213ac10` | `84b1a0e7` | Medians |
+|---|--:|--:|--:|
+| Load, s | 11.3, 7.6, 7.1 | 9.7, 8.2, 7.3 | +8% |
+| First build, s | 12.8, 10.6, 9.6 | 15.1, 10.5, 9.7 | -1% |
+| All changes, s | 26.84, 18.61, 18.60 | 22.97, 21.85, 21.74 | +17% |
+| Change 05, s | 5.62, 4.17, 4.12 | 4.93, 4.89, 4.74 | +17% |
+| Change 06, s | 4.24, 2.72, 2.63 | 3.23, 2.97, 2.91 | +9% |
+| Change 09, s | 1.43, 1.02, 1.11 | 2.09, 1.86, 1.94 | **+75%** |
+| Change 11, s | 7.38, 4.51, 4.30 | 5.97, 5.71, 5.57 | +27% |
+| Changes/s during the changes | 59,992, 60,007, 59,995 | 59,993, 59,999, 60,008 | 0% |
+| The lowest in 10 s | 58,238, 58,725, 58,650 | 58,388, 58,350, 58,125 | -1% |
+| Steady: acknowledgement, p50, ms | 11.2, 10.2, 9.8 | 10.8, 11.2, 10.6 | +6% |
+| Steady: acknowledgement, p99, ms | 61, 63, 44 | 46, 51, 47 | -23% |
+| Steady: worst lag, s | 0.77, 0.76, 0.72 | 0.73, 0.74, 0.72 | -4% |
+| During the changes: acknowledgement, p50, ms | 21.3, 13.3, 13.4 | 19.5, 16.5, 17.4 | +30% |
+| During the changes: acknowledgement, p99, ms | 334, 186, 175 | 202, 227, 225 | +21% |
+| During the changes: worst lag, s | 2.45, 1.76, 2.19 | 1.84, 1.70, 1.62 | -22% |
+| Steady CPU, cores | 9.3, 8.4, 7.9 | 8.2, 8.4, 8.0 | -2% |
+| Waiting for the host, s | 69.3, 14.1, 6.7 | 36.5, 10.9, 4.4 | |
+
+[Each run's output](../docs/results/parcels-20M-b213ac10-and-84b1a0e7.txt). The host was busy in the first pair of runs, which has the slowest changes of all, the release's, and the slowest first build, the new commit's.
+
 ## `parcels` at `b585075d`
+
+With a few fixes less, and a quieter host.
 
 | | `b213ac10` | `b585075d` | Medians |
 |---|--:|--:|--:|
