@@ -1194,3 +1194,12 @@ We added what lay behind the most lost data and wrong answers. Each ran on three
 `self_check` blamed all 50 doctored records rightly. The check still has no rival `DELETE`s by key, tables without a key, or Debezium.
 
 At c87291b4, with that bug fixed and seed 52713, `rolling`, `quitters`, `statements`, `team`, `self_check`, `late_sources` and `given_up_copy` held.
+
+## 2027-01-09: all of it at 1779c55a
+This is the last commit that changes behaviour. Seed 77031, seven at a time with nothing else running, at a load of up to 125. **49 of 51 held, one was judged broken, and one missed a part of its case.**
+In 85,860 transactions, 89,193 reads and 962 changes, no answer was wrong and no write was lost. The worst lag was 7.7 s, and the worst wait to write 6.2 s. None was run again.
+
+| | Scenario | What happened | Cause |
+|---|---|---|---|
+| (co) | `sink`, **P6** | After a pause of the coordinator, 97,009 rows were read again for a view whose backfill a checkpoint had | We think that the judge is wrong. It takes a ranking to have one backfill, but a changelog adds a second. The view read 272,264 rows, where the like changes around it read 176,000 to 199,000, so the excess is that of the second alone, which was 0.3 s old and not saved. We left the judge as it is, as the allowance for two backfills would be less strict |
+| (cp) | `large_faults` | One fault came after its `COPY` had been applied. All that was judged held | Its aim |
