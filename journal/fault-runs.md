@@ -81,3 +81,12 @@ Each was run once at `573ff2f9` with `--faults`, on 5 nodes and seven cores, at 
 
 `DebeziumCrashIT` failed once in seven runs at a load of 65: its totals were right, but 45 s after the last kill it lacked 408 of 2,732 transfers. The cause is not known.
 It then passed nine runs of eight kills each at a load of about 30. A connector that [drops changes as it resumes](bugs/debezium-drops-changes-as-it-resumes.md) would stop the source, and so fail that test too.
+
+## At `1779c55a`
+Three runs side by side, on eight cores each.
+
+| Workload | Seed | Wrong | Short | Lag, s |
+|---|--:|--:|--:|--:|
+| `larkspur` | 681487 | 0 | 0 | 3.3 |
+| `larkspur` | 681488 | 0 | 0 | 4.1 |
+| `parcels` | 681487 | 0 | 0 | 3.9 |

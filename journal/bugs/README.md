@@ -82,8 +82,10 @@ Checking a waiting load's copies again and giving a node's number a new address 
 
 Half an hour of uneven writes with kills gave no false stop of a source, for PostgreSQL and for MySQL with and without GTIDs. That was before the fixes of S2-1 to S2-10.
 Nor did `scripts/soak-sources 30` once all types were compared: 36 kills and 108,000 transactions. One of its MySQL writers had deadlocked, so that run ended before its last comparison of the tables. A second run, of 22 minutes and 27 kills, ended with equal tables.
-At `fdb6fd53`, all 27 probes of sources pass. The reports' probes pass, one of them after a fix. All ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
-Of the 77 other probes, 76 pass at `58ac615a`. A6's waits for a call that `apply` no longer makes; `late_sources` of the promise check replaces it, and fails at `b213ac10`.
+At `1779c55a`, the last commit that changes behaviour, the demo ends well, and the 28 probes of sources and the 51 of reports pass. Those ran as copies that declare the login, and give MySQL's connector `enable.time.adjuster=false`.
+Of the 77 other probes, 76 pass at `84b1a0e7`. A6's waits for a call that `apply` no longer makes; `late_sources` of the promise check replaces it, and fails at `b213ac10`. At that commit, random edits were clean on 500 new seeds.
+Of the 138 older probes, 130 pass at `c87291b4`. Six cannot run, as below. M16's is now refused as K54 demands, and passes with `--overwrite`. K2's overran its 45 s on overloaded cores, and took 15 s at `1779c55a` on idle ones.
+`./check --all` ran at `a9911c3c` on a clean clone with an empty Maven cache. [One test failed](one-look-missed-a-closed-client.md).
 
 [The promise check's runs](../promise-audit.md), [what the fixes cost](../cost-of-the-fixes.md) and [the weakened promises](../weakened-promises.md) are recorded apart.
 
