@@ -26,6 +26,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [The tests that changed with the engine](tests-after-the-new-engine.md)
 - [Benchmarks of the earlier engine](earlier-benchmarks.md)
 - [The new engine on forty machines](forty-machines-new-engine.md)
+- [A stand-in for forty machines](forty-machines-in-simulation.md)
 
 ## What we build on
 - [Which library replicates the log](replication-library.md)

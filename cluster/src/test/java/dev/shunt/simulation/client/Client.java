@@ -30,6 +30,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Reads and writes through one node, and reports all that it sends and gets to the audits. */
@@ -123,6 +124,15 @@ public final class Client {
                                             Optional.of(manifest))));
         }
         return commit(puts, pieces, conditions);
+    }
+
+    /** Writes the same rows blindly each time that it is asked. They are encoded once, which is most of what a simulated write costs. */
+    public Supplier<CompletableFuture<Outcome>> repeating(Reading basis, List<Put> puts) {
+        var builder = new ChangeBlock.Builder();
+        puts.forEach(put -> builder.add(encode(basis.catalog.tables().get(put.table()), put)));
+        List<ChangeBlock> block = List.of(builder.build());
+        var conditions = new WritePart.Conditions(new long[0], KeysRead.NONE);
+        return () -> commit(puts, block, conditions);
     }
 
     /** Writes rows blindly, as a load of one slice. */

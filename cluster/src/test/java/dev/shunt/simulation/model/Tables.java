@@ -10,6 +10,10 @@ public record Tables(Map<String, Map<Integer, Put>> rows) {
     public static final Tables EMPTY = new Tables(Map.of());
 
     public Tables after(List<Put> puts) {
+        // The audit keeps the tables of every commit point, so writes that change nothing must not copy them.
+        if (puts.stream().allMatch(put -> put.equals(of(put.table()).get(put.id())))) {
+            return this;
+        }
         var next = new HashMap<>(rows);
         for (String table : puts.stream().map(Put::table).distinct().toList()) {
             next.put(table, new TreeMap<>(of(table)));

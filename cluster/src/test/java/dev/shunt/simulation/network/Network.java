@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
@@ -40,7 +41,7 @@ public final class Network {
     private final Map<Route, Long> carried = new HashMap<>();
     private final List<Runnable> heldUp = new ArrayList<>();
     private final Map<String, Duration> stalledUntil = new HashMap<>();
-    private Function<Object, Duration> cost = _ -> Duration.ZERO;
+    private BiFunction<NodeId, Object, Duration> cost = (_, _) -> Duration.ZERO;
 
     public Network(World world, Supplier<Weather> weather) {
         this.world = world;
@@ -106,6 +107,11 @@ public final class Network {
 
     /** From now on each request takes this much longer to carry out. */
     public void chargeFor(Function<Object, Duration> work) {
+        chargeEachNodeFor((_, request) -> work.apply(request));
+    }
+
+    /** The same, by the node that receives the request. */
+    public void chargeEachNodeFor(BiFunction<NodeId, Object, Duration> work) {
         cost = work;
     }
 
@@ -120,8 +126,8 @@ public final class Network {
         return left.isNegative() ? Duration.ZERO : left;
     }
 
-    Duration costOf(Object request) {
-        return cost.apply(request);
+    Duration costOf(NodeId receiver, Object request) {
+        return cost.apply(receiver, request);
     }
 
     public void heal() {

@@ -120,7 +120,7 @@ public final class SimulatedTransport implements Transport {
         thread.schedule(network.delayOf(endpoint), () -> {
             CompletableFuture<R> reply = ((Handler<Q, R>) handlers.get(endpoint.name())).handle(from, request);
             world.tell(observer -> observer.handling(process, request, reply));
-            Duration cost = network.costOf(request);
+            Duration cost = network.costOf(self(), request);
             Executor later = task -> thread.schedule(cost, task);
             thread.await(
                     cost.isZero() ? reply : reply.thenApplyAsync(result -> result, later),

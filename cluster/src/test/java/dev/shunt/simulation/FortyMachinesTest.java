@@ -1,0 +1,57 @@
+package dev.shunt.simulation;
+
+import static java.time.Duration.ofSeconds;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Judges one run of {@link FortyMachines} by what the benchmark should reach on the real ones. */
+class FortyMachinesTest {
+    private static FortyMachines.Outcome outcome;
+
+    @BeforeAll
+    static void run() {
+        outcome = FortyMachines.run(Long.getLong("simulation.seed", 1));
+    }
+
+    @Test
+    void changesGoLive() {
+        assertThat(outcome.changes()).as("%s", outcome).isGreaterThanOrEqualTo(3);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Time at barriers is taken for time spent on rows", withExceptions = AssertionError.class)
+    void writersKeepTheirRate() {
+        assertThat(outcome.rate()).as("%s", outcome).isGreaterThanOrEqualTo(0.99);
+    }
+
+    @Test
+    @ExpectedToFail(value = "Time at barriers is taken for time spent on rows", withExceptions = AssertionError.class)
+    void andNearlyAllOfItInEveryTenSeconds() {
+        assertThat(outcome.lowestRate()).as("%s", outcome).isGreaterThanOrEqualTo(0.95);
+    }
+
+    @Test
+    void writesShowAsPromised() {
+        assertThat(outcome.worstLag()).as("%s", outcome).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A write waits for two epochs, and two slow barriers can come in a row",
+            withExceptions = AssertionError.class)
+    void andWithinFiveSeconds() {
+        assertThat(outcome.worstLag()).as("%s", outcome).isLessThanOrEqualTo(ofSeconds(5));
+    }
+
+    /** One move relieves the machines that are slow throughout. The real ones had a new generation every 37 s. */
+    @Test
+    @ExpectedToFail(
+            value = "Leaders follow the machines' speeds as those wander",
+            withExceptions = AssertionError.class)
+    void theLeadersSettle() {
+        assertThat(outcome.generations()).as("%s", outcome).isLessThanOrEqualTo(1);
+    }
+}
