@@ -58,6 +58,21 @@ require_mysql() {
   }
 }
 
+# Sets PG18_BIN, unless that is set. Root's tests run the server as the user postgres, who cannot enter root's home.
+require_postgres_18() {
+  local home=$HOME/.cache/shunt/postgresql-18
+  [[ $(id -u) != 0 ]] || home=/var/cache/shunt/postgresql-18
+  if [[ -z ${PG18_BIN:-} && ! -x $home/bin/initdb ]] && command -v micromamba >/dev/null; then
+    echo "Installing PostgreSQL 18 in $home..." >&2
+    micromamba create -q -y -p "$home" --override-channels -c conda-forge 'postgresql=18.*' >&2
+  fi
+  export PG18_BIN=${PG18_BIN:-$home/bin}
+  [[ -x $PG18_BIN/initdb ]] || {
+    echo "The tests need PostgreSQL 18 too. Install micromamba, or set PG18_BIN to the folder that has its initdb." >&2
+    exit 1
+  }
+}
+
 # At a terminal it asks first.
 install_package() {
   command -v apt-get >/dev/null || return 1

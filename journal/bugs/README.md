@@ -310,3 +310,5 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A folder named `import` hid a node's data, or was deleted](folder-named-import.md)
 - [The estimate threw for groups over a table of the same change](estimate-failed-for-a-new-table.md)
 - [A queued update was committed 450 ms after its client had closed](one-look-missed-a-closed-client.md)
+- [A seed's times became text (X5)](seeds-times-became-text.md)
+- [A sink's copy never ended, and three needless stops of PostgreSQL sources (X1, X6, X9, X10)](sink-copy-and-postgres-stops.md)

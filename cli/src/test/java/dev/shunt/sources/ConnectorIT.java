@@ -231,6 +231,10 @@ class ConnectorIT {
         origin.execute(
                 "TRUNCATE kept; INSERT INTO kept VALUES (2, 2, 'new'); INSERT INTO parts_kept VALUES (3, 3, 'old')");
         rig.awaitRows("TABLE kept", "2 2 new");
+        origin.execute("BEGIN; SAVEPOINT reload; TRUNCATE kept; INSERT INTO kept VALUES (4, 4, 'new'); COMMIT");
+        rig.awaitRows("TABLE kept", "4 4 new");
+        origin.execute("INSERT INTO kept VALUES (5, 5, 'new')");
+        rig.awaitRows("TABLE kept ORDER BY 1", "4 4 new", "5 5 new");
         rig.declare(Map.of(
                 "kept", connect.source(connector, origin.login(), Optional.empty(), "kept", "parts_kept"),
                 "unwatched", connect.source(connector, origin.login(), Optional.empty(), "unwatched")));

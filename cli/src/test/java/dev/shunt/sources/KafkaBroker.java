@@ -54,6 +54,7 @@ public final class KafkaBroker implements AutoCloseable {
             log.cleaner.dedupe.buffer.size=2097152
             producer.id.expiration.check.interval.ms=200
             log.cleaner.backoff.ms=100
+            transaction.abort.timed.out.transaction.cleanup.interval.ms=200
             """;
 
     private final int port = Ports.reserve(3);

@@ -27,6 +27,7 @@ import org.apache.kafka.common.serialization.StringDeserializer;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -102,6 +103,32 @@ class SinkTopicIT {
 
         declare(name, name, "id");
         awaitTopic(name, rows(1, 3));
+    }
+
+    @Test
+    @Tag("long")
+    void aCopyThatPassesOverManyEqualRowsCommitsTheFewThatItSends() throws Exception {
+        int count = 1_500_000;
+        broker.createTopic("mended", 1);
+        define("mended", "id INT PRIMARY KEY");
+        apply();
+        write("INSERT INTO mended_rows SELECT i FROM generate_series(1, %d) i".formatted(count));
+        declare("mended", "mended", "id");
+        eventually(
+                Duration.ofMinutes(3),
+                () -> assertThat(rig.admin.status().sinks())
+                        .anyMatch(sink -> sink.state() == State.STREAMING && sink.records() >= count));
+        String first = broker.keys("mended").getFirst();
+        produce(new ProducerRecord<>("mended", first, null));
+        Path settings = Files.writeString(folder.resolve("mended.properties"), "transaction.timeout.ms=2000");
+        SINKS.compute("mended", (_, sink) -> sink.replace(" }", ", properties-file = \"%s\" }".formatted(settings)));
+        apply();
+
+        rig.admin.resetSink("mended");
+
+        eventually(
+                Duration.ofMinutes(2),
+                () -> assertThat(compacted("mended").size()).isEqualTo(count));
     }
 
     @Test

@@ -9,16 +9,30 @@ import java.io.IOException;
 import java.math.BigDecimal;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** One column of a seed: its type, and each row's value as that type reads it. */
-record SeedColumn(String type, List<String> values) {
-    private record Guess(String type, Pattern form) {
+/** One column of a seed: its type, and each row's value in SQL. */
+record SeedColumn(String type, List<String> literals) {
+    /** {@code fits} is given a value without the spaces around it. */
+    private record Guess(String type, Predicate<String> fits) {
         Guess(String type, String form) {
-            this(type, Pattern.compile(form));
+            this(type, Pattern.compile(form).asMatchPredicate());
+        }
+
+        /** The form leaves out words such as {@code today}, and the reader days such as {@code 0000-00-00}. */
+        Guess(Type type, String name, String form) {
+            this(name, Pattern.compile(form).asMatchPredicate().and(value -> isReadable(value, type)));
         }
     }
+
+    private static final String DAY = "\\d{4}-\\d\\d?-\\d\\d?";
+    private static final String SPACED_TIME = DAY + "( +|T)\\d\\d?:\\d\\d?(:\\d\\d?(\\.\\d+)?)?";
+    private static final String ISO_TIME = "\\d{4}-?\\d\\d-?\\d\\dT\\d\\d(:?\\d\\d(:?\\d\\d(\\.\\d+)?)?)?";
+    private static final String ZONE = "(Z|[+-]\\d\\d(:?\\d\\d)?)";
+    private static final Pattern ZONED_TIME = Pattern.compile("(%s|%s)%s".formatted(SPACED_TIME, ISO_TIME, ZONE));
+    private static final String TIMESTAMP = "timestamp";
 
     /** A column has the first type that all its values fit. */
     private static final List<Guess> GUESSES = List.of(
@@ -27,8 +41,8 @@ record SeedColumn(String type, List<String> values) {
             new Guess("numeric", "-?(\\d+\\.?\\d*|\\.\\d+)"),
             new Guess("double precision", "-?(\\d+\\.?\\d*|\\.\\d+|(?i:inf|infinity|nan))"),
             new Guess("boolean", "(?i)true|false"),
-            new Guess("date", "\\d{4}-\\d\\d-\\d\\d"),
-            new Guess("timestamp", "\\d{4}-\\d\\d-\\d\\d([ T]\\d\\d:\\d\\d(:\\d\\d(\\.\\d+)?)?)?"));
+            new Guess(Type.DATE, "date", DAY),
+            new Guess(Type.TIMESTAMP, TIMESTAMP, "%s|(%s|%s)%s?".formatted(DAY, SPACED_TIME, ISO_TIME, ZONE)));
 
     /** What dbt takes for a number. It drops commas, currency signs and percent signs, so {@code 5%} is 5. */
     private static final Pattern NUMBER = Pattern.compile("%*(?<outerSign>-?)\\p{Sc}*\\h*(?<sign>[+-]?)"
@@ -62,13 +76,13 @@ record SeedColumn(String type, List<String> values) {
                         unfit);
             }
         }
-        return new SeedColumn(type, fields);
+        return new SeedColumn(type, fields.stream().map(SeedColumn::literalOf).toList());
     }
 
     /** Throws if a comma may be a decimal one: dbt would read {@code 1,5} as 15. */
     static SeedColumn inferred(List<String> fields, String place) throws IOException {
-        if (!allMatch(fields, NUMBER)) {
-            return new SeedColumn(typeOf(fields), fields);
+        if (!allFit(fields, NUMBER.asMatchPredicate())) {
+            return guessed(fields);
         }
         Optional<String> doubtful =
                 fields.stream().filter(SeedColumn::hasStrayComma).findFirst();
@@ -78,26 +92,48 @@ record SeedColumn(String type, List<String> values) {
                                     + " or declare the column as text in the seed's column_types.")
                             .formatted(place, doubtful.get()));
         }
-        List<String> numbers = fields.stream().map(SeedColumn::plainNumber).toList();
-        return new SeedColumn(typeOf(numbers), numbers);
+        return guessed(fields.stream().map(SeedColumn::plainNumber).toList());
     }
 
-    String literal(int row) {
-        String value = values.get(row);
+    private static SeedColumn guessed(List<String> values) {
+        String type = typeOf(values);
+        return new SeedColumn(
+                type,
+                values.stream()
+                        .map(type.equals(TIMESTAMP) ? SeedColumn::localTimeOf : SeedColumn::literalOf)
+                        .toList());
+    }
+
+    /** As in dbt, a time with an offset is shown in the graph's zone. A plain cast would drop the offset. */
+    private static String localTimeOf(String value) {
+        return ZONED_TIME.matcher(value.strip()).matches()
+                ? literalOf(value) + "::timestamptz::timestamp"
+                : literalOf(value);
+    }
+
+    private static String literalOf(String value) {
         return isNull(value) ? "NULL" : "'" + value.replace("'", "''") + "'";
     }
 
     private static String typeOf(List<String> values) {
         return GUESSES.stream()
-                .filter(guess -> allMatch(values, guess.form))
+                .filter(guess -> allFit(values, guess.fits))
                 .map(Guess::type)
                 .findFirst()
                 .orElse("text");
     }
 
-    private static boolean allMatch(List<String> values, Pattern form) {
-        return values.stream()
-                .allMatch(value -> isNull(value) || form.matcher(value.strip()).matches());
+    private static boolean allFit(List<String> values, Predicate<String> fits) {
+        return values.stream().allMatch(value -> isNull(value) || fits.test(value.strip()));
+    }
+
+    private static boolean isReadable(String value, Type type) {
+        try {
+            var _ = ValueText.parse(value, type);
+            return true;
+        } catch (SqlException _) {
+            return false;
+        }
     }
 
     private static boolean hasStrayComma(String field) {

@@ -51,7 +51,7 @@ final class Seeds {
                 .collect(Collectors.joining(",\n"));
         String values = IntStream.range(0, Math.max(rows.size(), 1))
                 .mapToObj(row -> columns.stream()
-                        .map(column -> column.literal(row))
+                        .map(column -> column.literals().get(row))
                         .collect(Collectors.joining(", ", "  (", ")")))
                 .collect(Collectors.joining(",\n"));
         return new SourceFile(
@@ -140,6 +140,10 @@ final class Seeds {
         if (header.size() == 1 && delimiter == ',' && header.getFirst().matches(".*[;\t].*")) {
             throw new IOException(
                     file + " has semicolons or tabs in its header, and no comma. Set the seed's delimiter.");
+        }
+        if (header.contains("")) {
+            throw new IOException("%s: column %d has no heading. Name it, or take out the delimiter that makes it."
+                    .formatted(file, header.indexOf("") + 1));
         }
         for (int row = 1; row < lines.size(); row++) {
             if (lines.get(row).size() != header.size()) {

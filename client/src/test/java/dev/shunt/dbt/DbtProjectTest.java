@@ -136,6 +136,40 @@ class DbtProjectTest {
         assertThat(view("countries").sql()).contains("'O''Land, \"North\"'", "('IE', NULL, NULL,");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            2026-4-7                  | 2026-04-08          | date
+            2026-04-07 9:05:00        | 2026-04-07 10:30:00 | timestamp without time zone
+            2026-04-07 9:05           | 2026-04-07          | timestamp without time zone
+            2026-04-07T10             | 20260407T100000     | timestamp without time zone
+            2026-04-07T10:00:00.5Z    | 2026-04-07T10:00    | timestamp without time zone
+            0000-00-00                | 2026-04-08          | text
+            2026-02-30 10:00:00       | 2026-04-08 10:00:00 | text
+            2026-04-07 25:00:00       | 2026-04-08 10:00:00 | text
+            epoch                     | 2026-04-08          | text
+            """)
+    void aSeedsTimesAreKnownByTheirValues(String first, String second, String type) throws IOException {
+        Files.writeString(
+                project.resolve("seeds/countries.csv"),
+                "code,country,at\nDE,Germany,%s\nIE,Ireland,%s\n".formatted(first, second));
+
+        assertThat(view("countries").fields().getLast().type().sqlName()).isEqualTo(type);
+    }
+
+    @Test
+    void aSeedsTimeKeepsItsOffset() throws IOException {
+        Files.writeString(project.resolve("seeds/countries.csv"), "code,country,at\nDE,x,2026-04-07T10:00:00+02:00\n");
+
+        assertThat(view("countries").sql()).contains("'2026-04-07T10:00:00+02:00'::timestamptz::timestamp");
+    }
+
+    @Test
+    void aSeedsColumnWithoutAHeadingIsRefusedWithTheCause() throws IOException {
+        Files.writeString(project.resolve("seeds/countries.csv"), "code,country,\nDE,Germany,\n");
+
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll("countries.csv", "column 3 has no heading");
+    }
+
     @Test
     void aSeedsNumbersMayBeWrittenAsDbtTakesThem() throws IOException {
         Files.writeString(project.resolve("seeds/countries.csv"), """

@@ -208,9 +208,7 @@ final class SinkRun {
                 inTopic.put(key, SETTLED);
             });
         }
-        if (topic.uncommitted() > 0) {
-            commit();
-        }
+        commitIfOpen();
     }
 
     private void sendPosition(Subscription changes) {
@@ -273,10 +271,11 @@ final class SinkRun {
     }
 
     private Object[] next(Subscription changes) {
-        Object[] row = changes.next();
-        while (row == null && !runner.isStopped()) {
+        Object[] row;
+        do {
+            commitIfDue();
             row = changes.next();
-        }
+        } while (row == null && !runner.isStopped());
         if (row == null) {
             throw Halt.restarting("it was stopped");
         }
@@ -295,9 +294,21 @@ final class SinkRun {
         if (++recordsAfterMark > recordsToSkip) {
             begunAtNanos = topic.uncommitted() == 0 ? System.nanoTime() : begunAtNanos;
             topic.send(partition, key, value);
-            if (hasPassed(LONGEST_TRANSACTION, begunAtNanos)) {
-                commit();
-            }
+            commitIfDue();
+        }
+    }
+
+    /** Kafka aborts a transaction that stays open. So every loop over rows or keys calls this, also for those that send nothing. */
+    private void commitIfDue() {
+        if (topic.uncommitted() > 0 && hasPassed(LONGEST_TRANSACTION, begunAtNanos)) {
+            commit();
+        }
+    }
+
+    /** Comes before work that may take long, and cannot call {@link #commitIfDue}. */
+    private void commitIfOpen() {
+        if (topic.uncommitted() > 0) {
+            commit();
         }
     }
 
@@ -325,6 +336,7 @@ final class SinkRun {
             return;
         }
         checkedVersion = version;
+        commitIfOpen();
         GraphVersion live = journal.get().live();
         boolean proven = keys.keepsValuesApart()
                 && live.number() == version
@@ -365,8 +377,9 @@ final class SinkRun {
         return database.scratchMap(_ -> {});
     }
 
-    private static void forEachUnsettled(ScratchMap keys, Consumer<byte[]> action) {
+    private void forEachUnsettled(ScratchMap keys, Consumer<byte[]> action) {
         keys.forEach((key, value) -> {
+            commitIfDue();
             if (value.length > 0) {
                 action.accept(key);
             }

@@ -14,6 +14,8 @@ import java.sql.Statement;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** The oracle: a private PostgreSQL 15 server on loopback, which starts on first use and goes when the JVM exits. */
@@ -26,10 +28,16 @@ public final class Postgres implements AutoCloseable {
     private static Postgres shared;
 
     private final AtomicInteger databases = new AtomicInteger();
+    private final Optional<Path> programs;
     private final Path folder;
     private final int port;
 
     private Postgres() throws IOException {
+        this(Optional.empty());
+    }
+
+    private Postgres(Optional<Path> programs) throws IOException {
+        this.programs = programs;
         folder = Files.createTempDirectory("shunt-postgres");
         if (isRoot()) {
             run(List.of("chown", "postgres", folder.toString()));
@@ -43,6 +51,12 @@ public final class Postgres implements AutoCloseable {
     /** A server that a test may harm. */
     public static Postgres ofItsOwn() throws IOException {
         return new Postgres();
+    }
+
+    /** The same, of PostgreSQL 18. */
+    public static Postgres ofVersion18() throws IOException {
+        String programs = Objects.requireNonNull(System.getenv("PG18_BIN"), "PG18_BIN is not set; ./check sets it");
+        return new Postgres(Optional.of(Path.of(programs)));
     }
 
     /** Restarts the server, and keeps a copy of its disk as it was meanwhile. */
@@ -160,8 +174,10 @@ public final class Postgres implements AutoCloseable {
     }
 
     /** Debian keeps the server's programs off the PATH. Version 15 is preferred, and then the newest. */
-    private static String locate(String program) throws IOException {
-        if (!Files.isDirectory(DEBIAN_INSTALLS)) {
+    private String locate(String program) throws IOException {
+        if (programs.isPresent()) {
+            return programs.get().resolve(program).toString();
+        } else if (!Files.isDirectory(DEBIAN_INSTALLS)) {
             return program;
         }
         try (var versions = Files.list(DEBIAN_INSTALLS)) {

@@ -30,15 +30,12 @@ final class CatalogWatch extends SchemaWatch {
      */
     record Look(long rank, long lsn, VisibleTransactions visible, long detached, long explained) {}
 
-    private record Truncation(OriginTable table, String transaction) {}
-
     /** It is null unless a snapshot holds the table. */
     private static final String NEWER = "newerThanSnapshot";
 
     private final String publication;
     private final Documents contents = new Documents();
-    /** Those that the catalog has shown and the stream has yet to bring, each with the place by which it must. */
-    private final Map<Truncation, LogPoint> owed = new HashMap<>();
+    private final OwedTruncations owed = new OwedTruncations();
     /** By table, the schema of the last row whose order of fields was checked. */
     private final Map<OriginTable, JsonNode> checkedSchemas = new HashMap<>();
     /** By name, the facts so far of the reading of {@link #openRank}. */
@@ -89,7 +86,7 @@ final class CatalogWatch extends SchemaWatch {
         JsonNode schema = change.value().schema();
         JsonNode row = change.value().payload().path("after");
         if (change.operation().equals("t")) {
-            owed.remove(new Truncation(table, logged.transaction()));
+            owed.sent(table, Long.parseLong(logged.transaction()), hasPartitions(table));
         } else if (row.isObject() && describedAs(table).isPresent()) {
             Described known = describedAs(table).orElseThrow();
             LoggedTable catalog = known.catalog().orElseThrow();
@@ -105,17 +102,12 @@ final class CatalogWatch extends SchemaWatch {
     @Override
     void pass(Ends.End end) {
         isOverdrawn = !admits(end);
-        owed.forEach((truncation, due) -> {
-            if (end.commit().isAfter(due)) {
-                spoil(truncation.table, "it or a partition was truncated, and that was not sent");
-            }
-        });
-        owed.values().removeIf(end.commit()::isAfter);
+        owed.unsentAt(end).forEach(table -> spoil(table, "it or a partition was truncated, and that was not sent"));
     }
 
     @Override
     boolean isSettled() {
-        return owed.isEmpty() && !isOverdrawn;
+        return owed.areAllSent() && !isOverdrawn;
     }
 
     @Override
@@ -193,6 +185,13 @@ final class CatalogWatch extends SchemaWatch {
         }
     }
 
+    private boolean hasPartitions(OriginTable table) {
+        return describedAs(table)
+                .flatMap(Described::catalog)
+                .filter(LoggedTable::hasPartitions)
+                .isPresent();
+    }
+
     private boolean hasSeen(Ends.End end) {
         return look.isPresent()
                 && end.commit().number() <= look.get().lsn
@@ -216,10 +215,7 @@ final class CatalogWatch extends SchemaWatch {
         if (detached > explained) {
             // Its rows were sent as its table's, and nothing tells which table that was.
             tables.stream()
-                    .filter(table -> describedAs(table)
-                            .flatMap(Described::catalog)
-                            .filter(LoggedTable::hasPartitions)
-                            .isPresent())
+                    .filter(this::hasPartitions)
                     .forEach(table -> spoil(
                             table,
                             "a partition that may have been its own was detached or dropped between two heartbeats"));
@@ -240,7 +236,7 @@ final class CatalogWatch extends SchemaWatch {
         LoggedTable catalog = earlier.get().catalog().orElseThrow();
         catalog.gapBefore(facts).ifPresent(gap -> spoil(table, gap));
         for (long transaction : catalog.truncationsBefore(facts)) {
-            owed.put(new Truncation(table, Long.toString(transaction)), new LogPoint("", lsn));
+            owed.add(table, transaction, new LogPoint("", lsn));
         }
         LoggedTable later = catalog.after(facts);
         var altered = new TreeSet<>(earlier.get().altered());

@@ -52,8 +52,10 @@ record Origin(
             JOIN pg_namespace n ON nspname = schemaname JOIN pg_class c ON relnamespace = n.oid AND relname = tablename
             WHERE pubname = ? AND c.oid = to_regclass(?)""".replace("HAS_HEIRS", HAS_HEIRS);
 
+    /** PostgreSQL 18 lists a generated column only if it sends it. Earlier versions may list one, and never do. */
     private static final String COLUMNS = """
-            SELECT attname, attgenerated = '' AND (listed = 'null' OR listed @> to_jsonb(attname))
+            SELECT attname, (attgenerated = '' OR attgenerated = 's' AND current_setting('server_version_num')::int >= 180000)
+                AND (listed = 'null' OR listed @> to_jsonb(attname))
             FROM pg_attribute, CAST(? AS jsonb) listed WHERE attrelid = ?::oid AND attnum > 0 AND NOT attisdropped
             ORDER BY attnum""";
 
@@ -232,7 +234,8 @@ record Origin(
                 onServer.stream().filter(column -> match.uses(column[0])).toList();
         for (String[] column : shared) {
             if (!column[1].equals("t")) {
-                throw Halt.stopped("column %s of %s is generated or not published, so its changes are not sent"
+                throw Halt.stopped(("column %s of %s is generated or not published, so its changes are not sent;"
+                                + " make it local, or publish it, which for a generated column takes PostgreSQL 18")
                         .formatted(column[0], name));
             }
         }

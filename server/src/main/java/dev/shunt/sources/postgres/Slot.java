@@ -23,9 +23,17 @@ record Slot(Server server, String name) {
      */
     long takeOver(Position position) throws SQLException {
         evict();
+        boolean isInvalidated = isInvalidated();
+        if (isInvalidated && !position.hasFollowed()) {
+            drop();
+        }
         Optional<Long> found = confirmed();
         if (position.hasFollowed()) {
-            if (found.isEmpty() || (position.hasCopies() && found.get() > position.lsn())) {
+            if (isInvalidated) {
+                throw Halt.stopped(("the server has invalidated slot %s, as it does past max_slot_wal_keep_size, so the"
+                                + " changes after %s are lost; shunt reset-source copies the tables again")
+                        .formatted(name, Server.show(position.lsn())));
+            } else if (found.isEmpty() || (position.hasCopies() && found.get() > position.lsn())) {
                 throw Halt.stopped(("slot %s is gone or has been moved on, so the changes after %s are lost;"
                                 + " shunt reset-source copies the tables again")
                         .formatted(name, Server.show(position.lsn())));
@@ -43,6 +51,13 @@ record Slot(Server server, String name) {
             }
         }
         return confirmed().orElseThrow(() -> Halt.retrying("slot " + name + " is not ready"));
+    }
+
+    /** The column came with PostgreSQL 13, hence the detour through JSON. */
+    private boolean isInvalidated() throws SQLException {
+        String sql =
+                "SELECT 1 FROM pg_replication_slots s WHERE slot_name = ? AND to_jsonb(s) ->> 'wal_status' = 'lost'";
+        return !server.query(sql, name).isEmpty();
     }
 
     private Optional<Long> confirmed() throws SQLException {
