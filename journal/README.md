@@ -78,6 +78,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A migration is a change of dataflow, and replay uses only the newest](declarative-dataflow.md)
 - [Every plan is rehearsed before it is admitted](rehearsal.md)
 - [Reuse as a list of rules, and the edits that real projects make](rules-and-real-edits.md)
+- [Unit tests and data tests of a graph](testing-a-graph.md)
 - [Revert without recomputing](retaining-the-prior-version.md)
 - [A held version is the transition, read through a second set of names](holding-a-version.md)
 - [A folder's edits are merged with the live graph, one definition at a time](merging-edits.md)

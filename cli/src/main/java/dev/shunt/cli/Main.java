@@ -9,6 +9,7 @@ import dev.shunt.cli.change.PlanCommand;
 import dev.shunt.cli.change.PromoteCommand;
 import dev.shunt.cli.change.RebuildCommand;
 import dev.shunt.cli.change.RevertCommand;
+import dev.shunt.cli.change.TestCommand;
 import dev.shunt.cli.change.WaitCommand;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.look.DiffCommand;
@@ -60,6 +61,7 @@ public final class Main {
     private static final List<Topic> TOPICS = List.of(
             new Topic(
                     "Change the graph",
+                    TestCommand.class,
                     PlanCommand.class,
                     ApplyCommand.class,
                     WaitCommand.class,

@@ -328,7 +328,15 @@ public class AdminClient implements AutoCloseable {
 
     /** A connection for SQL, to the given address if that is this cluster's, or else the next that lets us in. It is the caller's to close. */
     public Connection open(String address) throws SQLException {
-        ClusterUrl candidates = addresses.preferring(address);
+        return openFirstOf(addresses.preferring(address));
+    }
+
+    /** The same, to the node that this client last used. */
+    public Connection open() throws SQLException {
+        return openFirstOf(url.startingWith(url.addresses().get(node)));
+    }
+
+    private static Connection openFirstOf(ClusterUrl candidates) throws SQLException {
         for (int index = 0; ; index++) {
             try {
                 return candidates.connect(index, LOGIN_TIMEOUT);

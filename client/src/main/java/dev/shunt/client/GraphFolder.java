@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** A graph's definitions on disk. */
@@ -48,11 +49,18 @@ public final class GraphFolder {
     }
 
     private static SortedSet<Path> sqlFilesBelow(Path folder) throws IOException {
+        return filesBelow(folder, _ -> true).stream()
+                .filter(file -> hasSqlExtension(file.toString()))
+                .collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    /** All but the hidden ones, and those in folders that are not to be entered. */
+    public static SortedSet<Path> filesBelow(Path folder, Predicate<Path> isEntered) throws IOException {
         var found = new TreeSet<Path>();
         Files.walkFileTree(folder, Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, new SimpleFileVisitor<>() {
             @Override
             public FileVisitResult preVisitDirectory(Path below, BasicFileAttributes attributes) {
-                return !below.equals(folder) && isHidden(below)
+                return !below.equals(folder) && (isHidden(below) || !isEntered.test(below))
                         ? FileVisitResult.SKIP_SUBTREE
                         : FileVisitResult.CONTINUE;
             }
@@ -66,7 +74,7 @@ public final class GraphFolder {
                     // Passing over it would drop whatever it defines.
                     throw brokenLink(file);
                 }
-                if (attributes.isRegularFile() && hasSqlExtension(file.toString())) {
+                if (attributes.isRegularFile()) {
                     found.add(file);
                 }
                 return FileVisitResult.CONTINUE;

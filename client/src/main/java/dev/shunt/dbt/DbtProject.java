@@ -4,6 +4,8 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.graphtest.DataTest;
+import dev.shunt.graphtest.UnitTest.Reference;
 import dev.shunt.sql.WrittenDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -137,6 +139,31 @@ public final class DbtProject {
     /** The tables that its sources name, once {@link #graph} has chosen their names. */
     public Set<String> sourceTables() {
         return ofType("source").stream().map(ManifestNode::name).collect(Collectors.toSet());
+    }
+
+    /** Its singular and generic tests, once {@link #graph} has chosen the names. */
+    public List<DataTest> dataTests() {
+        var models = new Models(
+                nodes.values().stream().filter(ManifestNode::isRelation).toList(), fullRefresh);
+        return ofType("test").stream().map(models::dataTest).toList();
+    }
+
+    /** The table or view that a unit test means, once {@link #graph} has chosen the names. */
+    public String nameOf(Reference reference) {
+        List<ManifestNode> found = nodes.values().stream()
+                .filter(node -> node.isRelation() || node.type().equals("model"))
+                .filter(node -> node.text("name").equals(reference.name())
+                        && node.text("source_name").equals(reference.source().orElse("")))
+                .toList();
+        if (found.size() > 1) {
+            throw new IllegalArgumentException("%s may be %s or %s"
+                    .formatted(
+                            reference.name(), found.get(0).label(), found.get(1).label()));
+        } else if (!found.stream().allMatch(ManifestNode::isRelation)) {
+            throw new IllegalArgumentException(
+                    reference.name() + " is ephemeral, so dbt has put it into its readers. Name what it reads instead");
+        }
+        return found.isEmpty() ? reference.name() : found.getFirst().name();
     }
 
     /** Of each table and view, by its name in Shunt. */

@@ -1,17 +1,20 @@
 package dev.shunt.dbt;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.graphtest.DataTest;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.regex.MatchResult;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
-/** Turns compiled models into views, whatever their materialization. */
+/** Turns compiled models into views, whatever their materialization, and compiled tests into queries of those. */
 final class Models {
     private static final String NAME = "(?:\"(?:[^\"]++|\"\")*+\"|[\\p{L}_][\\p{L}\\p{N}_$]*+)";
 
@@ -34,25 +37,48 @@ final class Models {
         if (model.text("language").equals("python")) {
             throw new IllegalArgumentException(model.label() + " is in Python. Only SQL models can become views.");
         }
-        String code = model.text(model.json().has("compiled_sql") ? "compiled_sql" : "compiled_code");
-        if (code.isBlank()) {
-            throw new IllegalArgumentException(
-                    model.label() + " is not compiled in this manifest. Run dbt compile, without --select.");
-        }
+        String code = compiledCodeOf(model);
         if (PIECE.matcher(code).results().anyMatch(piece -> piece.group().equals(model.qualifiedName()))) {
             throw new IllegalArgumentException(
                     model.label()
                             + " reads itself, as an incremental run does. Run dbt compile --full-refresh: Shunt keeps every view up to date by itself.");
         }
         fullRefresh.requireOf(model, code);
+        return new SourceFile(
+                model.path(),
+                "CREATE MATERIALIZED VIEW " + model.sqlName() + " AS "
+                        + withOwnNames(code).stripTrailing() + "\n;\n");
+    }
+
+    DataTest dataTest(ManifestNode test) {
+        String query = withOwnNames(compiledCodeOf(test));
+        JsonNode limit = test.config("limit");
+        return new DataTest(
+                test.text("name"),
+                test.path(),
+                limit.isNumber() ? "SELECT * FROM (%s\n) AS limited LIMIT %d".formatted(query, limit.asLong()) : query,
+                test.config("fail_calc").asText(DataTest.COUNT),
+                Optional.of(test.config("error_if").asText(DataTest.ANY))
+                        .filter(_ -> !test.config("severity").asText().equalsIgnoreCase("warn")),
+                test.config("warn_if").asText(DataTest.ANY));
+    }
+
+    private static String compiledCodeOf(ManifestNode node) {
+        String code = node.text(node.json().has("compiled_sql") ? "compiled_sql" : "compiled_code");
+        if (code.isBlank()) {
+            throw new IllegalArgumentException(
+                    node.label() + " is not compiled in this manifest. Run dbt compile, without --select.");
+        }
+        return code;
+    }
+
+    private String withOwnNames(String code) {
         Set<String> words = PIECE.matcher(code)
                 .results()
                 .map(MatchResult::group)
                 .map(piece -> piece.startsWith("\"") ? piece : ManifestNode.quoted(folded(piece)))
                 .collect(Collectors.toSet());
-        String query = PIECE.matcher(code).replaceAll(piece -> Matcher.quoteReplacement(shorten(piece.group(), words)));
-        return new SourceFile(
-                model.path(), "CREATE MATERIALIZED VIEW " + model.sqlName() + " AS " + query.stripTrailing() + "\n;\n");
+        return PIECE.matcher(code).replaceAll(piece -> Matcher.quoteReplacement(shorten(piece.group(), words)));
     }
 
     /** PostgreSQL folds only ASCII letters. */

@@ -30,7 +30,7 @@ public final class Definitions {
         return Stream.concat(Stream.of(relation), relation.inputs().stream().flatMap(Definitions::parts));
     }
 
-    static List<String> inputs(Relation query) {
+    public static List<String> inputs(Relation query) {
         return parts(query)
                 .filter(Relation.Scan.class::isInstance)
                 .map(scan -> ((Relation.Scan) scan).name())

@@ -1,21 +1,9 @@
 package dev.shunt.rehearsal;
 
-import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
-import dev.shunt.database.CommitPoint;
-import dev.shunt.database.Freeze;
-import dev.shunt.database.SetAside;
-import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.Flow;
-import dev.shunt.dataflow.RowFailure;
-import dev.shunt.dataflow.Source;
-import dev.shunt.dataflow.Store;
-import dev.shunt.dataflow.StoreId;
-import dev.shunt.expression.Evaluator;
-import dev.shunt.expression.Expression;
-import dev.shunt.expression.Expressions;
 import dev.shunt.inspect.Definitions;
+import dev.shunt.query.GivenRows;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.value.LongValues;
@@ -24,19 +12,15 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
 import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Random;
 
 /**
  * Evaluates a view's definition over the rows of the tables and views that it names, with the operators of ad hoc
  * queries. They share the binder and the scalar functions with the planner, but none of its rewrites.
  */
-final class PlainEvaluation implements Snapshot {
+final class PlainEvaluation {
     /** A view that gives more than this from a few dozen rows is not worth the wait. */
     private static final int MOST_ROWS = 20_000;
 
@@ -47,20 +31,12 @@ final class PlainEvaluation implements Snapshot {
     static final int OTHER_ORDERS = 12;
 
     private final Relation definition;
-    private final List<List<Object[]>> contents = new ArrayList<>();
-    private final Map<String, Catalog.Readable> relations = new HashMap<>();
+    private final GivenRows given = new GivenRows();
 
     PlainEvaluation(Relation definition, Catalog catalog, Map<String, List<Object[]>> inputs) {
         this.definition = definition;
-        inputs.forEach((name, rows) -> {
-            List<Field> fields = catalog.relations().get(name).fields();
-            List<Expression> columns =
-                    Expressions.identity(fields.stream().map(Field::type).toList());
-            var flow =
-                    new Flow(new Source.Stored(new StoreId(contents.size())), Expression.TRUE, columns, Expression.ONE);
-            relations.put(name, new Catalog.Readable(fields, List.of(flow), List.of()));
-            contents.add(new ArrayList<>(rows));
-        });
+        inputs.forEach(
+                (name, rows) -> given.add(name, catalog.relations().get(name).fields(), rows));
     }
 
     /** Reads a cursor to its end. Throws a {@link SqlException} if it has too many rows. */
@@ -92,7 +68,7 @@ final class PlainEvaluation implements Snapshot {
         List<Object[]> first = rows();
         var random = new Random(1);
         for (int order = 0; order < OTHER_ORDERS; order++) {
-            contents.forEach(rows -> Collections.shuffle(rows, random));
+            given.shuffle(random);
             if (!RowDifference.between(first, rows()).isEmpty()) {
                 return true;
             }
@@ -101,62 +77,6 @@ final class PlainEvaluation implements Snapshot {
     }
 
     private List<Object[]> evaluate(Relation query) {
-        return rowsOf(new QueryRunner(new MemoryAllowance(MOST_BYTES)).run(query, List.of(), this));
+        return rowsOf(new QueryRunner(new MemoryAllowance(MOST_BYTES)).run(query, List.of(), given));
     }
-
-    @Override
-    public RowCursor scan(Flow flow, List<Object> keyPrefix) {
-        Evaluator filter = Evaluator.lenient(flow.filter());
-        List<Evaluator> columns =
-                flow.columns().stream().map(Evaluator::lenient).toList();
-        Iterator<Object[]> rows = contents
-                .get(((Source.Stored) flow.source()).store().number())
-                .stream()
-                .filter(filter::test)
-                .map(row -> columns.stream().map(column -> column.evaluate(row)).toArray())
-                .iterator();
-        return new RowCursor() {
-            @Override
-            public Object[] next() {
-                return rows.hasNext() ? rows.next() : null;
-            }
-
-            @Override
-            public void close() {}
-        };
-    }
-
-    /** A table without a key, so that no scan asks for a prefix. */
-    @Override
-    public Store store(StoreId id) {
-        return new Store.Table(id, List.of(), List.of());
-    }
-
-    @Override
-    public Catalog catalog() {
-        return new Catalog(Map.of(), relations);
-    }
-
-    @Override
-    public CommitPoint point() {
-        return CommitPoint.START;
-    }
-
-    @Override
-    public List<RowFailure> failures() {
-        return List.of();
-    }
-
-    @Override
-    public Optional<Freeze> freeze() {
-        return Optional.empty();
-    }
-
-    @Override
-    public List<SetAside> setAside() {
-        return List.of();
-    }
-
-    @Override
-    public void close() {}
 }

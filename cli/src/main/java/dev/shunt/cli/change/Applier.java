@@ -66,10 +66,17 @@ final class Applier {
     private boolean noWait;
 
     /** {@code track} gives the folder a base, if it has none. */
-    int apply(GraphInput input, MergeFlags merge, boolean track, AdminClient client, ClusterOptions cluster)
+    int apply(
+            GraphInput input,
+            MergeFlags merge,
+            boolean track,
+            boolean audits,
+            AdminClient client,
+            ClusterOptions cluster)
             throws IOException {
         CompletableFuture<Optional<String>> head = GitCommit.of(input.folder());
         ShuntToml settings = ShuntToml.beside(input.folder());
+        Optional<Audit> audit = audits ? Optional.of(new Audit(input, flags.holds())) : Optional.empty();
         MergeFlags.Scope scope = merge.scopeOf(input, settings, client);
         if (track && scope.tracker().isEmpty() && merge.narrows()) {
             throw new IllegalArgumentException(
@@ -85,7 +92,7 @@ final class Applier {
         FolderDeclarations.wordOfKept(merged).ifPresent(cluster::say);
         var change = new PreparedChange(
                 input,
-                flags.request(input.sources(), scope.edits(), settings.budget())
+                flags.request(input.sources(), scope.edits(), settings.budget(), audits || flags.holds())
                         .overwriting(merge.overwrites())
                         .declaring(merged.edits()),
                 settings,
@@ -96,7 +103,8 @@ final class Applier {
                 () -> scope.edits()
                         .map(Edits::definitions)
                         .orElseGet(() -> new GraphText(List.of()).editsTo(new GraphText(input.sources()))),
-                scope.declarations().ownEdits(merged));
+                scope.declarations().ownEdits(merged),
+                audit);
         return confirmAndRun(change, client, cluster);
     }
 
@@ -159,7 +167,8 @@ final class Applier {
                 request.declarationEdits().stream()
                         .filter(_ -> tracker.filter(Tracker::knowsDeclarations).isPresent())
                         .map(Declared::of)
-                        .toList());
+                        .toList(),
+                Optional.empty());
     }
 
     private int confirmAndRun(PreparedChange change, AdminClient client, ClusterOptions cluster) {
@@ -218,13 +227,17 @@ final class Applier {
         tracker.ifPresent(
                 base -> base.began(begun.id(), token, change.ownEdits().get(), change.ownDeclarations()));
         tracker.ifPresent(base -> base.noteSourcesOf(change.input()));
-        MigrationReport outcome = watching.follow(begun, client);
+        MigrationReport atRest = watching.follow(begun, client);
+        Audit.Decision decision = change.audit()
+                .map(audit -> audit.decide(atRest, client, cluster))
+                .orElseGet(() -> Audit.Decision.of(atRest));
+        MigrationReport outcome = watching.report(decision.migration());
         tracker.ifPresent(base -> base.ended(outcome));
         if (outcome.phase() == Phase.DONE) {
             change.request().declarationEdits().forEach(edit -> cluster.say(edit.sentence()));
             SourceColumns.await(outcome, client, cluster);
         }
-        return Exit.of(outcome);
+        return decision.exit();
     }
 
     private static int finishWithoutMigration(PreparedChange change, AdminClient client, ClusterOptions cluster) {

@@ -27,6 +27,7 @@ import picocli.CommandLine.Parameters;
             "  shunt apply graph",
             "  shunt apply graph --yes --window 5m",
             "  shunt apply graph --track -m 'Count refunds'",
+            "  shunt apply graph --audit",
             "  shunt apply graph --select lane_daily+",
             "  shunt apply change.plan"
         })
@@ -45,6 +46,14 @@ public final class ApplyCommand implements Callable<Integer> {
             description = "Remember this text in the folder, so that from now on only your own edits are applied.")
     private boolean track;
 
+    // Keeps wrong rows from going live. Off, as the tests' queries add to the time to live, and a command that is cut
+    // short
+    // leaves a hold. Turn it on for a graph that has data tests. See journal/testing-a-graph.md.
+    @Option(
+            names = "--audit",
+            description = "Run the graph's data tests on the built version, and swap only if none fails.")
+    private boolean audit;
+
     @Mixin
     private MergeFlags merge;
 
@@ -59,14 +68,16 @@ public final class ApplyCommand implements Callable<Integer> {
         try (AdminClient client = cluster.connect().dialAhead()) {
             Optional<SavedPlan> saved = SavedPlan.at(graph);
             if (saved.isPresent()) {
-                if (track || merge.isAnyGiven()) {
+                if (audit) {
+                    throw new IllegalArgumentException("A saved plan holds no tests. Give --audit the graph itself.");
+                } else if (track || merge.isAnyGiven()) {
                     throw PlanFlags.savedPlanHasItsOwn();
                 }
                 return applier.apply(saved.get(), client, cluster);
             }
             GraphInput desired = merge.read(graph, client);
             try {
-                return applier.apply(desired, merge, track, client, cluster);
+                return applier.apply(desired, merge, track, audit, client, cluster);
             } catch (SqlException invalid) {
                 return cluster.fail(new Problem(Problem.Kind.BAD_INPUT, invalid.getMessage()), desired);
             }

@@ -81,6 +81,7 @@ final class MergeFlags {
                         kept.files(),
                         Optional.empty(),
                         Map.of(),
+                        Optional.empty(),
                         kept.sourceTables().map(Set::copyOf)));
     }
 

@@ -78,13 +78,21 @@ final class PlanFlags {
                 "A saved plan keeps the flags that it was made with. To change them, plan again.");
     }
 
+    boolean holds() {
+        return hold;
+    }
+
     /** A flag overrides the same limit of {@code standing}. */
     MigrationApi.PlanRequest request(List<SourceFile> sources, Optional<Edits> edits, Budget standing) {
+        return request(sources, edits, standing, hold);
+    }
+
+    MigrationApi.PlanRequest request(List<SourceFile> sources, Optional<Edits> edits, Budget standing, boolean held) {
         Optional<Budget> budget = Optional.of(limits.budget().orElse(standing));
         long retainMillis = retain.equals(Optional.of("0")) ? 0 : Units.millis(retain.orElse(DEFAULT_RETAIN));
         return new MigrationApi.PlanRequest(
                 sources,
-                new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, hold),
+                new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, held),
                 edits,
                 allowMassDrop);
     }

@@ -27,4 +27,5 @@ record PreparedChange(
         CompletableFuture<Optional<String>> commit,
         Supplier<Optional<Tracker>> tracker,
         Supplier<List<DefinitionEdit>> ownEdits,
-        List<Declared> ownDeclarations) {}
+        List<Declared> ownDeclarations,
+        Optional<Audit> audit) {}

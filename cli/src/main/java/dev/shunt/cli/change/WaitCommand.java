@@ -36,7 +36,7 @@ public final class WaitCommand implements Callable<Integer> {
             }
             try (var watching = new Watching(cluster)) {
                 MigrationReport found = migration.map(client::watch).orElseGet(migrations::getLast);
-                return Aftermath.of(found.id(), () -> Exit.of(watching.follow(found, client)));
+                return Aftermath.of(found.id(), () -> Exit.of(watching.report(watching.follow(found, client))));
             }
         }
     }

@@ -27,6 +27,11 @@ final class Watching implements AutoCloseable {
         number = " " + migration.id();
         MigrationReport outcome = client.follow(migration, progress);
         progress.close();
+        return outcome;
+    }
+
+    /** Prints the command's result. */
+    MigrationReport report(MigrationReport outcome) {
         cluster.result(outcome, () -> Reports.migration(outcome));
         outcome.undoes().forEach(sentence -> System.err.println("Warning: " + sentence));
         return outcome;

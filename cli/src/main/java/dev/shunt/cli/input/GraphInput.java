@@ -3,6 +3,9 @@ package dev.shunt.cli.input;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.client.GraphFolder;
 import dev.shunt.dbt.DbtProject;
+import dev.shunt.graphtest.DataTest;
+import dev.shunt.graphtest.TestFiles;
+import dev.shunt.graphtest.UnitTest.Reference;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -12,12 +15,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Desired definitions, and the folder that their paths start from.
  *
  * @param singleFile its name, if the graph is one file of that folder
  * @param tags dbt's, by table or view
+ * @param project present if the graph was read from a dbt project
  * @param sourceTables those that a dbt project's sources name. Empty for any other graph
  */
 public record GraphInput(
@@ -25,14 +30,30 @@ public record GraphInput(
         List<SourceFile> sources,
         Optional<String> singleFile,
         Map<String, List<String>> tags,
+        Optional<DbtProject> project,
         Optional<Set<String>> sourceTables) {
     public GraphInput(
             Path folder, List<SourceFile> sources, Optional<String> singleFile, Map<String, List<String>> tags) {
-        this(folder, sources, singleFile, tags, Optional.empty());
+        this(folder, sources, singleFile, tags, Optional.empty(), Optional.empty());
     }
 
     public GraphInput(Path folder, List<SourceFile> sources) {
         this(folder, sources, Optional.empty(), Map.of());
+    }
+
+    public TestFiles testFiles() throws IOException {
+        return new TestFiles(folder, project.isPresent());
+    }
+
+    public List<DataTest> dataTests() throws IOException {
+        return Stream.concat(
+                        project.stream().flatMap(dbt -> dbt.dataTests().stream()), testFiles().dataTests().stream())
+                .toList();
+    }
+
+    /** The table or view that a unit test means. */
+    public String nameOf(Reference reference) {
+        return project.map(dbt -> dbt.nameOf(reference)).orElse(reference.name());
     }
 
     /** Finds the definitions that a folder was edited from. */
@@ -84,7 +105,12 @@ public record GraphInput(
                 ? project.earlierGraph(live, warnings)
                 : project.graph(live, new ProjectBase(bases, project.folder(), live), warnings);
         return new GraphInput(
-                project.folder(), sources, Optional.empty(), project.tags(), Optional.of(project.sourceTables()));
+                project.folder(),
+                sources,
+                Optional.empty(),
+                project.tags(),
+                Optional.of(project),
+                Optional.of(project.sourceTables()));
     }
 
     /** Without a base, all that is live counts as the project's. */

@@ -1,23 +1,19 @@
 package dev.shunt.cli.look;
 
 import dev.shunt.admin.Procedure;
+import dev.shunt.cli.show.RowTable;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.Inspections;
-import dev.shunt.inspect.Inspection;
 import dev.shunt.inspect.Inspection.Finding;
 import dev.shunt.inspect.Inspection.Request;
 import dev.shunt.inspect.Inspection.RowCounts;
 import dev.shunt.inspect.Inspection.Verdict;
 import dev.shunt.sql.bind.Suggestions;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.StringJoiner;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Consumer;
-import java.util.stream.Collectors;
-import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 
@@ -86,32 +82,10 @@ final class InspectionOptions {
         if (!finding.note().isEmpty()) {
             summary.add((finding.verdict() == Verdict.UNDECIDED ? "undecided: " : "") + finding.note());
         }
-        return summary + (rows.examples().isEmpty() ? "" : table(rows));
+        return summary + RowTable.of(rows.columns(), rows.examples());
     }
 
     static long count(List<Finding> findings, Verdict verdict) {
         return findings.stream().filter(finding -> finding.verdict() == verdict).count();
-    }
-
-    private static String table(RowCounts rows) {
-        var lines = new ArrayList<List<String>>();
-        lines.add(Stream.concat(Stream.of(""), rows.columns().stream()).toList());
-        for (Inspection.Example example : rows.examples()) {
-            String sign = Math.abs(example.surplus()) > 1
-                    ? "%+d".formatted(example.surplus())
-                    : example.surplus() < 0 ? "-" : "+";
-            lines.add(Stream.concat(Stream.of(sign), example.values().stream().map(value -> value.orElse("NULL")))
-                    .toList());
-        }
-        var format = new StringBuilder();
-        IntStream.rangeClosed(0, rows.columns().size())
-                .forEach(column -> format.append("  %-")
-                        .append(lines.stream()
-                                .mapToInt(line -> line.get(column).length())
-                                .reduce(1, Math::max))
-                        .append('s'));
-        return lines.stream()
-                .map(line -> "\n" + format.toString().formatted(line.toArray()).stripTrailing())
-                .collect(Collectors.joining());
     }
 }

@@ -1,0 +1,159 @@
+package dev.shunt.graphtest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.graphtest.Outcome.Verdict;
+import dev.shunt.inspect.Inspection.Example;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Optional;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class UnitTestsTest {
+    private static final String GRAPH = """
+            SET TIME ZONE 'Europe/Paris';
+            CREATE TABLE orders (id INT PRIMARY KEY, zip TEXT, status TEXT, amount NUMERIC(9, 2), at TIMESTAMPTZ, extra JSON);
+            CREATE VIEW paid AS SELECT * FROM orders WHERE status = 'paid';
+            CREATE VIEW revenue AS SELECT zip, sum(amount) AS total FROM paid GROUP BY zip;
+            CREATE VIEW recent AS SELECT id, at::date AS day FROM orders WHERE at > now() - INTERVAL '1 day';
+            CREATE VIEW zips AS SELECT zip::int AS zip FROM orders;
+            """;
+
+    @TempDir
+    private Path folder;
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            revenue | {input: orders, rows: [{zip: 01, status: paid, amount: 2}, {zip: 01, amount: 9}]} | rows: [{zip: '01', total: 2.0}]
+            revenue | {input: "ref('paid')", rows: [{zip: no, amount: 1}, {amount: 2}]} | rows: [{total: 2}, {ZIP: no, total: 1}]
+            revenue | {input: "source('shop', 'orders')", rows: []} | rows: []
+            revenue | {input: paid, rows: [&a {zip: 1.10, amount: 1}, {<<: *a, amount: 2}]} | rows: [{zip: '1.10', total: 3}]
+            revenue | {input: paid, format: csv, rows: "zip, amount\\\\n,1\\\\n"} | format: sql, rows: 'SELECT NULL AS zip, 1 AS total'
+            paid    | {input: orders, rows: [{status: paid, extra: '{"a": 1}'}]} | rows: [{extra: '{"a": 1}'}]
+            """)
+    void passes(String model, String given, String expect) throws IOException {
+        Outcome outcome = run(model, given.replace("\\\\", "\\"), expect, "");
+
+        assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASSED);
+    }
+
+    @Test
+    void aFailureHasTheMissingAndTheSurplusRowsWithTheirCounts() throws IOException {
+        Outcome outcome = run(
+                "zips", "{input: orders, rows: [{zip: 1}, {zip: 1}, {zip: 1}]}", "rows: [{zip: 1}, {zip: null}]", "");
+
+        assertThat(outcome.verdict()).isEqualTo(Verdict.FAILED);
+        assertThat(outcome.rows())
+                .containsExactly(new Example(2, List.of(Optional.of("1"))), new Example(-1, List.of(Optional.empty())));
+    }
+
+    @Test
+    void noExpectedRowMeansThatThereMayBeNone() throws IOException {
+        assertThat(run("zips", "{input: orders, rows: [{zip: 1}]}", "rows: []", "")
+                        .verdict())
+                .isEqualTo(Verdict.FAILED);
+    }
+
+    @Test
+    void timesAreInTheGraphsZoneAndTheTestSetsTheClock() throws IOException {
+        Outcome outcome = run(
+                "recent",
+                "{input: orders, rows: [{id: 1, at: 2020-01-01T23:30:00Z}, {id: 2, at: 2020-01-01 11:30}]}",
+                "rows: [{id: 1, day: 2020-01-02}]",
+                ", config: {meta: {now: 2020-01-02 12:00}}");
+
+        assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASSED);
+    }
+
+    @Test
+    void aFixtureMayBeSavedByASpreadsheet() throws IOException {
+        Files.writeString(
+                Files.createDirectories(folder.resolve("tests/fixtures")).resolve("two.csv"),
+                "\uFEFFzip,amount\r\n\"a,b\",1\r\n\"a,b\",2\r\n\r\n");
+
+        Outcome outcome =
+                run("revenue", "{input: paid, format: csv, fixture: two}", "rows: [{zip: 'a,b', total: 3}]", "");
+
+        assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            revenue |                                                   | paid reads the table orders, which is not given
+            revenue | {input: paid, rows: []}, {input: orders, rows: []} | orders is given, but
+            revenue | {input: paid, rows: []}, {input: paid, rows: []}  | given twice
+            revenu  | {input: paid, rows: []}                           | no table or view revenu
+            orders  | {input: orders, rows: []}                         | only a view
+            revenue | {input: paid, rows: [{amout: 1}]}                 | paid has no column amout
+            revenue | {input: paid, rows: [{amount: x}]}                | row 1, column amount
+            zips    | {input: orders, rows: [{zip: x}]}                 | zips fails
+            """)
+    void cannotRun(String model, String given, String message) throws IOException {
+        Outcome outcome = run(model, given == null ? "" : given, "rows: []", "");
+
+        assertThat(outcome.verdict()).isEqualTo(Verdict.ERROR);
+        assertThat(outcome.message()).contains(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            row: []                   | tests.yml:2: row is not one of
+            rows: [{zip: 1, zip: 2}]  | zip is there twice
+            rows: [{zip: [1]}]        | in quotes
+            rows: [                   | is not YAML
+            format: csv, fixture: few | 0 files
+            """)
+    void aMistakeInTheYamlIsNamed(String expect, String message) {
+        assertThatThrownBy(() -> run("zips", "", expect, "")).hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            config: {enabled: false}                     | SKIPPED
+            overrides: {vars: {rate: 2}}                 | SKIPPED
+            overrides: {macros: {is_incremental: false}} | PASSED
+            """)
+    void onlyWhatNeedsDbtOrIsDisabledIsSkipped(String more, Verdict verdict) throws IOException {
+        assertThat(run("zips", "{input: orders, rows: []}", "rows: []", ", " + more)
+                        .verdict())
+                .isEqualTo(verdict);
+    }
+
+    @Test
+    void aDataTestReadsOnlyTheHeldVersion() {
+        HeldQuery query = HeldQuery.of(dataTest(
+                "WITH a AS (TABLE \"B\") SELECT 'c' FROM a, marts.c WHERE x IN (SELECT x FROM public.a, marts.c);"));
+
+        assertThat(query.sql())
+                .isEqualTo(
+                        "WITH a AS (TABLE held.\"B\") SELECT 'c' FROM a, held.marts.c WHERE x IN (SELECT x FROM public.held.a, held.marts.c)");
+    }
+
+    @Test
+    void andIsOneQuery() {
+        assertThatThrownBy(() -> HeldQuery.of(dataTest("SELECT 1; DELETE FROM t")))
+                .hasMessageContaining("t.yml:1");
+        assertThatThrownBy(() -> HeldQuery.of(dataTest("SELECT 1; CREATE TABLE t (a INT)")))
+                .hasMessageContaining("one query");
+    }
+
+    private static DataTest dataTest(String sql) {
+        return new DataTest("t", "t.yml:1", sql, DataTest.COUNT, Optional.of(DataTest.ANY), DataTest.ANY);
+    }
+
+    private Outcome run(String model, String given, String expect, String more) throws IOException {
+        Files.writeString(
+                folder.resolve("tests.yml"),
+                "unit_tests:\n- {name: t, model: %s, given: [%s], expect: {%s}%s}"
+                        .formatted(model, given, expect, more));
+        return new UnitTestRunner(List.of(new SourceFile("graph.sql", GRAPH)), UnitTest.Reference::name)
+                .run(new TestFiles(folder, false).unitTests().getFirst());
+    }
+}
