@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.NodeLogs;
 import dev.shunt.testing.Ports;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -38,6 +39,7 @@ class ReleaseIT {
         String data = folder.resolve("data").toString();
         String port = Integer.toString(Ports.reserve(1));
         String[] up = {shunt, "up", "--dir", data, "--nodes", "1", "--port", port, "--memory", "1g"};
+        NodeLogs.OF_THIS_JVM.watch(Path.of(data));
         try {
             succeed(up);
             succeed(

@@ -2,6 +2,7 @@ package dev.shunt.cli;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.testing.NodeLogs;
 import dev.shunt.testing.Ports;
 import java.io.File;
 import java.io.IOException;
@@ -31,6 +32,7 @@ class TutorialIT {
                 .collect(Collectors.joining("", "set -e\ntrap 'shunt down --dir data' EXIT\n", ""))
                 .replace("5433", Integer.toString(Ports.reserve(1)));
 
+        NodeLogs.OF_THIS_JVM.watch(scratch.resolve("empty/data"));
         String[] outputs = run(script, scratch).split(END_OF_STEP + "\n", 0);
 
         assertThat(steps).hasSizeGreaterThan(8);

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.NodeLogs;
 import dev.shunt.testing.Ports;
 import dev.shunt.testing.ReleaseFixture;
 import java.io.IOException;
@@ -39,6 +40,7 @@ final class ReleasedCluster implements AutoCloseable {
     }
 
     void up() {
+        NodeLogs.OF_THIS_JVM.watch(data());
         require(command("up", "--dir=" + data(), "--port=" + port, "--shards=" + ReleaseFixture.SHARDS, "--memory=1g"));
     }
 
@@ -89,6 +91,7 @@ final class ReleasedCluster implements AutoCloseable {
 
     @Override
     public void close() {
+        NodeLogs.OF_THIS_JVM.beforeDown(data());
         require(command("down", "--dir=" + data()));
     }
 

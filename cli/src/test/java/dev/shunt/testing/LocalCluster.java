@@ -87,6 +87,7 @@ public final class LocalCluster implements AutoCloseable {
                 "--port",
                 Integer.toString(port)));
         command.addAll(options);
+        NodeLogs.OF_THIS_JVM.watch(data());
         require(run(command));
     }
 
@@ -173,11 +174,7 @@ public final class LocalCluster implements AutoCloseable {
         var command = new ArrayList<>(List.of(LAUNCHER.toString()));
         command.addAll(arguments);
         Files.createDirectories(folderOf(node));
-        return new ProcessBuilder(command)
-                .redirectErrorStream(true)
-                .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                        folderOf(node).resolve("node.log").toFile()))
-                .start();
+        return NodeLogs.OF_THIS_JVM.start(command, folderOf(node).resolve("node.log"));
     }
 
     /** Sends KILL, STOP or CONT. */
@@ -187,6 +184,7 @@ public final class LocalCluster implements AutoCloseable {
 
     @Override
     public void close() {
+        NodeLogs.OF_THIS_JVM.beforeDown(data());
         launch(List.of("down", "--dir", data().toString()));
     }
 

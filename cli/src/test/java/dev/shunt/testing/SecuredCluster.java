@@ -57,17 +57,7 @@ public final class SecuredCluster implements AutoCloseable {
         command.addAll(List.of(
                 "--credentials", credentials.path().resolve("node" + node).toString()));
         command.addAll(List.of(options));
-        try {
-            running.put(
-                    node,
-                    new ProcessBuilder(command)
-                            .redirectErrorStream(true)
-                            .redirectOutput(
-                                    ProcessBuilder.Redirect.appendTo(log(node).toFile()))
-                            .start());
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        running.put(node, NodeLogs.OF_THIS_JVM.start(command, log(node)));
     }
 
     /** All of a node's command but its credentials. */

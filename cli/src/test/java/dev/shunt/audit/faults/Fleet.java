@@ -1,11 +1,11 @@
 package dev.shunt.audit.faults;
 
 import dev.shunt.audit.clients.Target;
+import dev.shunt.testing.NodeLogs;
 import dev.shunt.testing.Switchboard;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -84,15 +84,7 @@ public final class Fleet implements AutoCloseable {
         if (processes[node] == null) {
             command.add("--first-start");
         }
-        try {
-            processes[node] = new ProcessBuilder(command)
-                    .redirectErrorStream(true)
-                    .redirectOutput(ProcessBuilder.Redirect.appendTo(
-                            folder.resolve("node-" + node + ".log").toFile()))
-                    .start();
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        processes[node] = NodeLogs.OF_THIS_JVM.start(command, folder.resolve("node-" + node + ".log"));
     }
 
     void startThoseDown() {
