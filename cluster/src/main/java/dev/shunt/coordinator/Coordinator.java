@@ -307,7 +307,7 @@ final class Coordinator {
         semantics.review();
         if (imports.hasReached(Import.Stage.OVER)) {
             if (semantics.isAdopted()) {
-                migrations.review();
+                migrations.review(term.state().journal());
                 queue.review();
             }
             rebuilds.review(generations.isServing());

@@ -5,9 +5,24 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.Phase;
+import dev.shunt.coordinator.CoordinatorService;
+import dev.shunt.coordinator.epoch.Generations;
+import dev.shunt.coordinator.migration.LateRehearsals;
+import dev.shunt.coordinator.migration.Migrations;
+import dev.shunt.coordinator.migration.SpotChecks;
+import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.coordinator.term.Roster;
+import dev.shunt.coordinator.term.Surroundings;
+import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Ledger;
 import dev.shunt.ledger.Placement;
+import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.Step;
+import dev.shunt.log.ReplicatedLog;
 import dev.shunt.loop.Futures;
+import dev.shunt.planner.Planner;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.KeptFiles;
 import dev.shunt.protocol.Publication;
@@ -23,6 +38,8 @@ import dev.shunt.simulation.world.Observer;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.transport.Transport;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -63,6 +80,58 @@ class RareRacesTest {
         assertThat(rehearsal.await(cluster.operator.cancel(migration)).phase()).isEqualTo(Phase.ROLLED_BACK);
         assertThat(cluster.world.counts()).containsKey("step fenced: RollBack");
         rehearsal.finish();
+    }
+
+    /** A cancel, or a successor's swap, is applied on the log's thread. The simulation itself applies steps only between tasks. */
+    @Test
+    void aCoordinatorOutlivesAMigrationThatEndsWhileItsSwapIsBeingDecided() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        var _ = cluster.operator.migrate(Change.GREEN.target());
+        rehearsal.world.runUntil(
+                "the last backfill",
+                Calm.PATIENCE,
+                () -> cluster.state().journal().running().stream().anyMatch(RunningMigration::readyToSwap));
+        Journal beforeItsEnd = cluster.state().journal();
+        var appended = new ArrayList<Step>();
+        var log = (ReplicatedLog) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ReplicatedLog.class}, (_, _, arguments) -> {
+                    appended.add(
+                            Entry.decode((byte[]) arguments[0], beforeItsEnd).step());
+                    return new CompletableFuture<byte[]>();
+                });
+        var self = new NodeId(0);
+        var transport = (Transport) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Transport.class}, (_, _, _) -> self);
+        var loop = new NodeProcess(rehearsal.world, self, 1).newThread();
+        Ledger withoutIt = new CoordinatorService(loop).ledger();
+        var planner = new Planner();
+        var term = new LeaderTerm(
+                1,
+                new Surroundings(
+                        loop,
+                        transport,
+                        log,
+                        withoutIt,
+                        cluster.state().shape().orElseThrow(),
+                        null,
+                        planner,
+                        loop,
+                        new NoSources(),
+                        null,
+                        null),
+                () -> {});
+        var migrations = new Migrations(
+                term,
+                new Generations(term, new Roster(term), null, null, null),
+                new SpotChecks(term, planner, new LateRehearsals(term, planner), Optional.empty()),
+                planner);
+
+        migrations.review(beforeItsEnd);
+        rehearsal.world.runFor(ofMillis(1));
+        migrations.review(beforeItsEnd);
+
+        assertThat(appended).singleElement().isInstanceOf(Step.Swap.class);
     }
 
     /** The replay reaches the frontier under the live dataflow, in which no view is catching up. */

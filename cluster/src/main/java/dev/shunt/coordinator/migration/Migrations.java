@@ -98,25 +98,22 @@ public final class Migrations {
         if (ifFreed.isPresent()) {
             return ifFreed.get();
         }
-        Optional<Migration> held = term.state()
-                .journal()
-                .running(migration)
-                .filter(running -> running.phase() == Phase.HELD && spotChecks.lets(running))
-                .map(RunningMigration::migration);
+        Journal journal = term.state().journal();
+        Optional<RunningMigration> held =
+                journal.running(migration).filter(running -> running.phase() == Phase.HELD && spotChecks.lets(running));
         if (held.isEmpty()) {
             return watch(migration).thenApply(ApplyReply::of);
         }
-        if (!fills.lets(term.state().journal().running(migration).orElseThrow())) {
+        if (!fills.lets(held.get())) {
             return CompletableFuture.completedFuture(refusal(
                     "Migration %d stays held, as a source has yet to fill its columns. Promote it again then.",
                     migration));
         }
-        Journal journal = term.state().journal();
-        if (journal.running(migration).orElseThrow().isHeldButBehind()) {
+        if (held.get().isHeldButBehind()) {
             return promoteOnceCaughtUp(request);
         }
         Optional<Swaps.Finding> finding =
-                journal.running(migration).filter(_ -> !swaps.isBusy()).flatMap(ready -> swaps.check(ready, journal));
+                held.filter(_ -> !swaps.isBusy()).flatMap(ready -> swaps.check(ready, journal));
         if (finding.isEmpty()) {
             var due = new CompletableFuture<Void>();
             term.loop().schedule(LeaderTerm.TICK, () -> due.complete(null));
@@ -133,17 +130,17 @@ public final class Migrations {
     }
 
     private CompletableFuture<ApplyReply> promote(
-            MigrationApi.Promote request, Migration held, Swaps.Finding.Valid merge) {
-        long migration = held.id();
+            MigrationApi.Promote request, RunningMigration held, Swaps.Finding.Valid merge) {
+        long migration = held.migration().id();
         if (!request.after().map(fence::admits).orElse(true)) {
             return CompletableFuture.completedFuture(fence.askAgain());
         }
         fence.voidAllSent();
-        return obstacleToPromoting(held)
+        return obstacleToPromoting(held.migration())
                 .map(obstacle -> CompletableFuture.completedFuture(refusal(
                         "Migration %d stays held, as %s. Mend that row and promote it again, or drop it with shunt cancel.",
                         migration, obstacle)))
-                .orElseGet(() -> swaps.append(swap(migration, merge))
+                .orElseGet(() -> swaps.append(swap(held, merge))
                         .thenComposeAsync(_ -> watch(migration), term.loop())
                         .thenApply(ApplyReply::of));
     }
@@ -168,7 +165,7 @@ public final class Migrations {
                 .<Step>map(why -> new Step.EndPromotion(id, why, now))
                 .or(() -> swaps.check(ready, journal).map(finding -> switch (finding) {
                     case Swaps.Finding.Invalid(String why) -> new Step.EndPromotion(id, why, now);
-                    case Swaps.Finding.Valid valid -> swap(id, valid);
+                    case Swaps.Finding.Valid valid -> swap(ready, valid);
                 }));
     }
 
@@ -199,8 +196,8 @@ public final class Migrations {
         }
     }
 
-    public void review() {
-        Journal journal = term.state().journal();
+    /** The log's thread goes on applying steps, so the ledger may by now lack a migration that this journal has. */
+    public void review(Journal journal) {
         log.follow(journal);
         fills.review(journal);
         spotChecks.review(journal, generations.isServing());
@@ -245,7 +242,7 @@ public final class Migrations {
                     case Swaps.Finding.Invalid(String why) ->
                         new Step.RollBack(
                                 id, why + ". Apply it again", term.loop().wallMillis());
-                    case Swaps.Finding.Valid valid -> swap(id, valid);
+                    case Swaps.Finding.Valid valid -> swap(ready, valid);
                 }));
     }
 
@@ -264,12 +261,10 @@ public final class Migrations {
         return term.state().journal().reports(term.loop().wallMillis(), term.ledger()::loadInTheWayOf);
     }
 
-    private Step swap(long migration, Swaps.Finding.Valid merge) {
-        List<SourceOffset> sources = term.sources()
-                .prepareSwap(
-                        term.state().journal().running(migration).orElseThrow().declarationEdits());
+    private Step swap(RunningMigration ready, Swaps.Finding.Valid merge) {
+        List<SourceOffset> sources = term.sources().prepareSwap(ready.declarationEdits());
         return new Step.Swap(
-                migration,
+                ready.migration().id(),
                 term.loop().wallMillis(),
                 merge.text(),
                 Optional.of(sources).filter(all -> !all.isEmpty()));
