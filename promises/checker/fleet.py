@@ -89,9 +89,7 @@ class Fleet(Cluster):
                 for node, process in list(self.processes.items()):
                     if self.watching and process.poll() is not None and process not in self.killed:
                         self.killed.add(process)
-                        with open(self.log_file(node), errors="replace") as log:
-                            last = log.read().strip().splitlines()[-1:]
-                        self.record.check(["P50"], False, f"node {node} exited by itself with {process.returncode}: {last}")
+                        self.record.check(["P50"], False, f"node {node} exited by itself with {process.returncode}:\n{self.last_lines(node)}")
                         self.start(node)
                 time.sleep(0.25)
         background(loop)

@@ -16,7 +16,7 @@ class Harness:
         self.launcher = os.path.abspath(launcher)
         self.port = int(os.environ.get("FAULTS_PORT", 11610))
         self.folder = tempfile.mkdtemp(prefix="faults-")
-        # Keeps the nodes' logs in this folder; there is no gain to measure. Off, so that a probe leaves nothing behind.
+        # Keeps the nodes' logs in this folder; there is no gain to measure. Off, so that a probe that runs to its end leaves nothing behind.
         # Set it to look into a failure; promises/run always does. No journal entry or page in docs/ covers it.
         self.keep = os.environ.get("FAULTS_KEEP")
         self.clusters, self.cleanups = [], []
@@ -26,6 +26,12 @@ class Harness:
         return self
 
     def __exit__(self, kind, error, _):
+        ended = [f"node {node} of cluster {number} had ended with exit status {process.returncode}:\n{cluster.last_lines(node)}"
+                 for number, cluster in enumerate(self.clusters) for node, process in cluster.processes.items()
+                 if process.poll() not in (None, 0, -signal.SIGKILL, 128 + signal.SIGTERM)]
+        if ended or (kind and not (kind is SystemExit and not error.code)):
+            self.keep = self.keep or tempfile.mkdtemp(prefix="node-logs-")
+            print(*ended, f"The nodes' logs are in {self.keep}", sep="\n", flush=True)
         for cleanup in [cluster.stop for cluster in self.clusters] + self.cleanups:
             cleanup()
         if self.keep:

@@ -1,19 +1,39 @@
 """Judges P6 for one view of one migration. `seen` is a list of times, each with what the status then said of the migration."""
+import re
+import time
+from collections import defaultdict
+from datetime import datetime
+
 from . import graph
 from .analysts import work_of
+from .cluster import now
 
 SETTLED_SECONDS = 2  # A step counts as finished once the status has shown it so for this long.
 RANGE_SECONDS = 15  # The longest that one step of a scan may take.
 
 
-def verdicts(view, seen):
-    """Whether P6 held, when, and why not, for each loss of the view's work after its backfill was shown finished."""
+def changelog_rereads(logs):
+    """For each migration and view, when the coordinator logged that the view's changelog had read rows again, and how many."""
+    rereads = defaultdict(list)
+    for path in logs:
+        with open(path, errors="replace") as log:
+            for at, migration, rows, view in re.findall(
+                    r"^(\S+ \S+) .* migration (\d+) read (\d+) rows again for the changelog of (.*)$", log.read(), re.MULTILINE):
+                rereads[int(migration), view].append((now() - time.time() + datetime.fromisoformat(at).timestamp(), int(rows)))
+    return dict(rereads)
+
+
+def verdicts(view, seen, rereads):
+    """Whether P6 held, when, and why not, for each loss of the view's work after its backfill was shown finished.
+
+    The status counts a changelog's backfill under its view, though it starts only when the view's has finished. So exactly the rows
+    that it read again, its `rereads`, are not held against the view."""
     has_two = graph.kind_of(view) == "running"  # The others have one backfill, so nothing of theirs is left to lose.
     limits, may_redo, lost_before = redo_limits(view, seen) if has_two else {}, 0, {}
-    since = None
+    since, with_changelog = None, 0
     for place, ((before, earlier), (at, migration)) in enumerate(zip([(0, None)] + seen, seen)):
         may_redo = limits.get(place - 1, may_redo)
-        limit = max(may_redo, lost_before.get(migration.get("generation"), 0))
+        limit = max(may_redo, with_changelog, lost_before.get(migration.get("generation"), 0))
         if since is not None and (work_of(migration, view, "rows_written") == 0
                                   or work_of(migration, view, "rows_redone") > max(limit, work_of(earlier, view, "rows_redone"))):
             saved = work_of(earlier, view, "rows_written", saved_only=True) > 0
@@ -22,6 +42,8 @@ def verdicts(view, seen):
             since = None
         elif since is None and is_read_on(migration, view):
             since, lost_before = at, earlier_loss(view, seen[:place + 1]) if has_two else {}
+            # The status shows those rows a moment after the log does.
+            with_changelog = work_of(migration, view, "rows_redone") + sum(rows for then, rows in rereads if then > at - SETTLED_SECONDS)
 
 
 def is_read_on(migration, view):

@@ -9,6 +9,8 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableWork;
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.dataflow.Store;
+import dev.shunt.planner.Plan;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.EveryStepTest.Fault;
 import dev.shunt.simulation.disk.SimulatedReplicas;
@@ -235,6 +237,42 @@ class ResumeTest {
                 .isLessThanOrEqualTo(once - shown));
     }
 
+    /** A report adds both up under the view's name, so its count of redone rows can rise after the view has finished. */
+    @Test
+    void aFinishedViewIsKeptWhenTheBackfillOfItsChangelogLosesARange() {
+        Rehearsal rehearsal = longScan(1, 1_000, Definition.WITH_CHANGELOGS);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        var migration = cluster.operator.migrate(Definition.WITH_CHANGELOGS.toggle(Feature.OTHER_KEY));
+        rehearsal.world.runUntil("a scan", Calm.PATIENCE, () -> rehearsal.rowsScanned() > 0);
+        Plan plan = cluster.state().journal().running().getFirst().plan();
+        List<Integer> ofChangelog = plan.transition().stores().stream()
+                .flatMap(store ->
+                        store instanceof Store.Output output && output.view().equals("by_customer")
+                                ? output.inputs().stream()
+                                : Stream.empty())
+                .flatMap(input -> input.fill().stream().boxed())
+                .toList();
+        List<Integer> ofOrders = plan.work().get("by_customer").fills().subList(0, 1);
+        var scans = cluster.audits.scans();
+        rehearsal.world.runUntil(
+                "the changelog's scan, and a checkpoint of the view's",
+                Calm.PATIENCE,
+                () -> scans.rowsScanned(ofChangelog) > scans.rowsSaved(ofChangelog)
+                        && scans.rowsSaved(ofOrders) == scans.rowsScanned(ofOrders));
+        long once = scans.rowsScanned(ofOrders);
+
+        rehearsal.crashAWhile(
+                rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow()));
+        MigrationReport report = rehearsal.await(migration).orElseThrow();
+
+        assertThat(scans.rowsScanned(ofOrders)).isGreaterThanOrEqualTo(1_000).isEqualTo(once);
+        assertThat(report.work())
+                .filteredOn(work -> work.name().equals("by_customer"))
+                .singleElement()
+                .satisfies(work -> assertThat(work.rowsRedone()).isPositive());
+    }
+
     @Test
     void aBackfillKeepsSomeProgressThroughFailoversAFewSecondsApart() {
         assertProgressThroughFailoversThreeSecondsApart(ofSeconds(2));
@@ -351,11 +389,13 @@ class ResumeTest {
     }
 
     private static Rehearsal longScan(long seed, int orders) {
+        return longScan(seed, orders, Definition.PLAIN);
+    }
+
+    private static Rehearsal longScan(long seed, int orders, Definition first) {
         var roomy = new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 1_000_000);
         return new Rehearsal(
-                seed,
-                Setup.steady().withOrders(orders).with(roomy).with(new Limits(100_000, 2_000, 1)),
-                Definition.PLAIN);
+                seed, Setup.steady().withOrders(orders).with(roomy).with(new Limits(100_000, 2_000, 1)), first);
     }
 
     private static void afterARecordedRange(Rehearsal rehearsal, Runnable then) {

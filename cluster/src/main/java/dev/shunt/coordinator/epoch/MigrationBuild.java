@@ -2,6 +2,7 @@ package dev.shunt.coordinator.epoch;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowFailure;
+import dev.shunt.dataflow.Store;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.ScanCount;
 import dev.shunt.engine.build.ScanId;
@@ -20,9 +21,13 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** How far one migration's backfills have come in this generation. Others may be building in the same epochs. */
 final class MigrationBuild {
+    private static final Logger LOG = LoggerFactory.getLogger(MigrationBuild.class);
+
     enum Activity {
         /** Some are still to run, and none does. */
         BETWEEN_BACKFILLS,
@@ -207,7 +212,31 @@ final class MigrationBuild {
             countdown.ifPresent(left -> left.count(scanned, written));
             progress = progress.then(progress(false, scanned, written));
         }
+        tellOfChangelogs(progress.rowsRescannedByFill());
         return progress;
+    }
+
+    /** A report adds up a view's backfills. Its changelog's runs after the others, and so may lose rows when those have finished. */
+    private void tellOfChangelogs(Map<Integer, Long> rowsRescannedByFill) {
+        if (rowsRescannedByFill.isEmpty()) {
+            return;
+        }
+        for (Store store : atStart.plan().transition().stores()) {
+            if (store instanceof Store.Output output) {
+                long rows = output.inputs().stream()
+                        .flatMapToInt(input -> input.fill().stream())
+                        .distinct()
+                        .mapToLong(fill -> rowsRescannedByFill.getOrDefault(fill, 0L))
+                        .sum();
+                if (rows > 0) {
+                    LOG.info(
+                            "migration {} read {} rows again for the changelog of {}",
+                            migration(),
+                            rows,
+                            output.view());
+                }
+            }
+        }
     }
 
     private void follow(BuildStatus status) {
