@@ -42,7 +42,7 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 Nor is it one that a plain `revert` is refused after a migration of only sources: it would otherwise undo an earlier migration than the history's last.
 
 ### Leads
-- **A node ended twice for no known reason, and its log was not kept:** once after a pause, and once after a `cancel` while a large view was compared. Over fifty more such cancels did not repeat it.
+- A node ended twice, and its log was not kept. [A race that fits both cases](migration-ended-while-its-swap-was-decided.md) is fixed, but is not proven to have been the cause.
 - A pause of all nodes counts towards a transaction's allowance, and another table's cheap views may be set aside with it. A node that is reached only through a third is not told when it may stop.
 - The check for MySQL's lost commits sees only each server's highest GTID. A name that is dropped while an `apply` is being planned may keep that grant. Long rows that are not yet in a file are read without a turn.
 - An `apply` without limits estimated 2.3M rows where 9.6M were due, filled the disk, and stopped writes for 26 s.
@@ -309,6 +309,8 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A repeated group kept an earlier round's text, and three smaller misreadings](stale-groups-of-a-pattern.md)
 - [A folder named `import` hid a node's data, or was deleted](folder-named-import.md)
 - [The estimate threw for groups over a table of the same change](estimate-failed-for-a-new-table.md)
+- [A coordinator ended when a migration ended while its swap was being decided](migration-ended-while-its-swap-was-decided.md)
+- [A changelog's lost range passed for a finished backfill that was done again (J3)](changelog-passed-for-a-redone-backfill.md)
 - [A queued update was committed 450 ms after its client had closed](one-look-missed-a-closed-client.md)
 - [A seed's times became text (X5)](seeds-times-became-text.md)
 - [A sink's copy never ended, and three needless stops of PostgreSQL sources (X1, X6, X9, X10)](sink-copy-and-postgres-stops.md)
