@@ -24,7 +24,7 @@ public enum Format {
     /** That of the oldest release beside which this one can run. Levels 1 to 3 were of releases whose folders are converted. */
     public static final int FIRST_FEATURE_LEVEL = 4;
 
-    private static final int FEATURE_LEVEL = 5;
+    private static final int FEATURE_LEVEL = 6;
 
     /** That of the first release. */
     private static final int OLDEST_BACKUP = 2;
