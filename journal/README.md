@@ -148,6 +148,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A large load as a backfill: a design, not built](large-loads-as-backfills.md)
 - [Loads in proportion to the cluster](loads-side-by-side.md)
 - [Debezium's snapshots are taken from its notifications](debezium-by-its-notifications.md)
+- [A view waits for the copy of a table that it comes to read](views-wait-for-copies.md)
 - [A source fills a new column before the swap](filling-a-sources-column.md)
 - [What made writers wait during a change](writers-first.md)
 - [When to acknowledge a write](lag-window.md)

@@ -314,3 +314,4 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A queued update was committed 450 ms after its client had closed](one-look-missed-a-closed-client.md)
 - [A seed's times became text (X5)](seeds-times-became-text.md)
 - [A sink's copy never ended, and three needless stops of PostgreSQL sources (X1, X6, X9, X10)](sink-copy-and-postgres-stops.md)
+- [Splitting a source's table emptied its views (Q3)](../views-wait-for-copies.md)

@@ -40,6 +40,11 @@ public record DeclarationEdit(
         return source.map(Declarations::fingerprintOf).or(() -> sink.map(Declarations::fingerprintOf));
     }
 
+    /** The same, in place of the declaration with this fingerprint. */
+    public DeclarationEdit replacing(String live) {
+        return new DeclarationEdit(kind, name, Optional.of(live), source, sink);
+    }
+
     /** Such as {@code Add source shop.} */
     public String sentence() {
         return "%s %s.".formatted(removes() ? "Remove" : replaces.isEmpty() ? "Add" : "Change", label());
@@ -49,9 +54,11 @@ public record DeclarationEdit(
         TableChange.Action action = removes()
                 ? TableChange.Action.DROP
                 : replaces.isEmpty() ? TableChange.Action.CREATE : TableChange.Action.ALTER;
-        String effect = source.map(spec -> "it feeds %s from the swap on"
-                        .formatted(String.join(
-                                ", ", spec.tables().keySet().stream().sorted().toList())))
+        String effect = source.map(spec ->
+                        "it feeds %s; a view over a table that it has yet to copy waits, or is not fresh until then"
+                                .formatted(String.join(
+                                        ", ",
+                                        spec.tables().keySet().stream().sorted().toList())))
                 .or(() -> sink.map(spec -> "it writes %s to the topic %s from the swap on"
                         .formatted(spec.view(), spec.kafka().topic())))
                 .orElse("it stops at the swap");

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.JsonUnwrapped;
 import com.fasterxml.jackson.annotation.Nulls;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Blocker;
 import dev.shunt.change.ChangeCounts;
 import dev.shunt.change.Edits;
 import dev.shunt.change.Estimate;
@@ -19,6 +20,7 @@ import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Plans and runs changes to the graph, and says what it is and has been. */
 public interface MigrationApi {
@@ -155,6 +157,13 @@ public interface MigrationApi {
 
         public PlanReply withSinks(List<String> sinks) {
             var all = new Notices(notices.undoes(), notices.keeps(), notices.waitsFor(), sinks, notices.access());
+            return new PlanReply(problem, liveVersion, tables, untouched, estimatedSeconds, estimate, all, unrehearsed);
+        }
+
+        public PlanReply alsoWaitingFor(List<Blocker> more) {
+            List<Blocker> blockers =
+                    Stream.concat(notices.waitsFor().stream(), more.stream()).toList();
+            var all = new Notices(notices.undoes(), notices.keeps(), blockers, notices.sinks(), notices.access());
             return new PlanReply(problem, liveVersion, tables, untouched, estimatedSeconds, estimate, all, unrehearsed);
         }
 

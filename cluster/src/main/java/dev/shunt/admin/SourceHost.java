@@ -3,6 +3,7 @@ package dev.shunt.admin;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.OriginSpeed;
 import java.time.Duration;
 import java.time.Instant;
@@ -42,6 +43,9 @@ public interface SourceHost {
 
     /** For such a table of a running migration. Does not block. */
     ColumnFill fillOf(Catalog.Writable widened);
+
+    /** For a live table that this source is declared to follow. Does not block. */
+    FirstCopy firstCopyOf(String source, StoreId table);
 
     /** Without those that have been removed. Does not block. */
     Map<String, SourceSpec> declared();

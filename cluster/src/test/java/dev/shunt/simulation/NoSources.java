@@ -4,6 +4,7 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.ClusterTime;
 import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.DeclarationEdit;
+import dev.shunt.admin.FirstCopy;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceSpec;
@@ -12,6 +13,7 @@ import dev.shunt.admin.StatusApi;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.OriginSpeed;
 import java.time.Duration;
 import java.time.Instant;
@@ -58,6 +60,11 @@ final class NoSources implements SourceHost {
 
     @Override
     public ColumnFill fillOf(Catalog.Writable widened) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public FirstCopy firstCopyOf(String source, StoreId table) {
         throw new UnsupportedOperationException();
     }
 

@@ -1,6 +1,7 @@
 package dev.shunt.sources;
 
 import dev.shunt.admin.ColumnFill;
+import dev.shunt.admin.FirstCopy;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
@@ -21,6 +22,7 @@ import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -63,6 +65,11 @@ final class Runner {
 
     /** That of the last run. */
     private volatile Optional<ConnectorWatch> connector = Optional.empty();
+
+    /** The tables that it had when it last streamed. */
+    private volatile List<Catalog.Writable> streamed = List.of();
+    /** The tables of the graph when the last run that has ended began. */
+    private volatile Collection<Catalog.Writable> tried = List.of();
 
     private volatile boolean stopped;
     /** Why the last run stopped, if only time has ended the pause after it. */
@@ -143,6 +150,33 @@ final class Runner {
         String progress =
                 "Source %s is %s: %s".formatted(name, now.state().name().toLowerCase(Locale.ROOT), now.detail());
         return givenUp.getOrDefault(widened, isFilled ? new ColumnFill.Over() : new ColumnFill.Running(progress));
+    }
+
+    /** The log may have a copy that readers lack, so only a source that cannot stream is judged by its position. */
+    FirstCopy firstCopyOf(StoreId table) {
+        if (has(streamed, table)) {
+            return new FirstCopy.Done();
+        }
+        Optional<SourceRecord> record =
+                register.read(name).record().filter(found -> found.revision() == revision && has(tried, table));
+        ReaderActivity now = activity;
+        if (record.isEmpty() || (now.state() != State.STOPPED && now.state() != State.RETRYING)) {
+            return new FirstCopy.Running();
+        }
+        boolean isCopied = switch (record.get().spec().kind()) {
+            case POSTGRES -> PostgresReader.hasCopied(record.get(), table.number());
+            case KAFKA -> KafkaReader.hasCopied(record.get(), table.number());
+        };
+        if (isCopied) {
+            return new FirstCopy.Done();
+        }
+        return now.state() == State.STOPPED
+                ? new FirstCopy.Stopped(now.detail())
+                : new FirstCopy.Unreachable(now.detail());
+    }
+
+    private static boolean has(Collection<Catalog.Writable> tables, StoreId table) {
+        return tables.stream().anyMatch(each -> each.store().id().equals(table));
     }
 
     private List<Catalog.Writable> toFill(SourceSpec spec) {
@@ -250,6 +284,7 @@ final class Runner {
 
     private void pauseAfter(Halt halt, Catalog catalog) {
         show(ReaderActivity.of(halt.state(), halt.getMessage()));
+        tried = catalog.tables().values();
         List<Catalog.Writable> widened = changes.widenedTables().get();
         Duration pause = halt.state() == State.STOPPED
                 ? RETRY_STOPPED_AFTER
@@ -270,6 +305,9 @@ final class Runner {
             LOG.info("source {} is {}: {}", name, next.state(), next.detail());
         }
         activity = next;
+        if (next.state() == State.STREAMING) {
+            streamed = next.tables();
+        }
         progress.advance(System.currentTimeMillis(), next.currentAtMillis());
     }
 

@@ -4,6 +4,7 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.ClusterTime;
 import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.DeclarationEdit;
+import dev.shunt.admin.FirstCopy;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceApi.CheckSources;
 import dev.shunt.admin.SourceApi.DeclareSources;
@@ -19,6 +20,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.OriginSpeed;
 import dev.shunt.sources.connector.ConnectorCheck;
 import dev.shunt.sources.kafka.KafkaReader;
@@ -175,6 +177,13 @@ public final class Sources implements SourceHost {
                         .orElse(new ColumnFill.Running("")))
                 .orElseGet(() -> new ColumnFill.Failed("no source follows %s any more"
                         .formatted(widened.definition().name())));
+    }
+
+    @Override
+    public FirstCopy firstCopyOf(String source, StoreId table) {
+        return Optional.ofNullable(runners.get(source))
+                .map(runner -> runner.firstCopyOf(table))
+                .orElseGet(FirstCopy.Running::new);
     }
 
     private Optional<String> sourceOf(Catalog.Writable table) {

@@ -154,7 +154,7 @@ public final class Generations {
         return Stream.concat(
                         state.journal().running().stream()
                                 .map(current -> showsUnsaved ? current.reportWithUnsaved(now) : current.report(now)),
-                        state.journal().queuedReports(now, term.ledger()::loadInTheWayOf).stream())
+                        state.journal().queuedReports(now, term::dataAwaitedBy).stream())
                 .toList();
     }
 

@@ -223,9 +223,26 @@ public final class Admissions {
         return admitAlone(journal, migration, request)
                 .thenApplyAsync(
                         admission -> admission instanceof Admission.Admitted admitted
-                                ? besideOthers(admitted, journal, migration, request)
+                                ? afterCopies(admitted, journal, migration, request)
                                 : admission,
                         term.loop());
+    }
+
+    SourceCopies copiesFor(PlannedChange planned, Journal journal, PlanRequest request) {
+        return beginsAgain(journal, request)
+                ? SourceCopies.NONE
+                : SourceCopies.of(planned, request, journal.live(), term.sources());
+    }
+
+    /** It has been judged first, so that no table is added for a change that would be refused even without their rows. */
+    private Admission afterCopies(Admission.Admitted alone, Journal journal, long migration, PlanRequest request) {
+        SourceCopies copies = copiesFor(alone.planned(), journal, request);
+        if (copies.refusal().isPresent()) {
+            return refused(Problem.Kind.REFUSED, copies.refusal().get());
+        }
+        return copies.blockers().isEmpty()
+                ? besideOthers(alone, journal, migration, request)
+                : new Admission.MustWait(alone.planned(), copies.blockers());
     }
 
     private Admission besideOthers(Admission.Admitted alone, Journal journal, long migration, PlanRequest request) {

@@ -5,6 +5,7 @@ import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.MigrationApi.Explanation;
 import dev.shunt.admin.MigrationApi.PlanReply;
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.Problem;
 import dev.shunt.change.Impact;
 import dev.shunt.change.Lineage;
 import dev.shunt.coordinator.term.LeaderTerm;
@@ -38,13 +39,16 @@ public final class Explanations {
 
     public CompletableFuture<PlanReply> plan(PlanRequest request) {
         Journal journal = term.state().journal();
-        return admissions.preview(journal, request).thenApply(admission -> reply(admission, journal));
+        return admissions.preview(journal, request).thenApply(admission -> reply(admission, journal, request));
     }
 
     public CompletableFuture<Explanation> explain(PlanRequest request) {
         Journal journal = term.state().journal();
         return admissions.preview(journal, request).thenCompose(admission -> {
-            PlanReply reply = reply(admission, journal);
+            PlanReply reply = reply(admission, journal, request);
+            if (reply.problem().isPresent()) {
+                return CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
+            }
             return switch (admission) {
                 case Admission.Refused _, Admission.MustWait _ ->
                     CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
@@ -54,6 +58,15 @@ public final class Explanations {
                                     reply, Optional.of(impact), Optional.of(expectation(journal, reply))));
             };
         });
+    }
+
+    private PlanReply reply(Admission admission, Journal journal, PlanRequest request) {
+        SourceCopies copies = admission instanceof Admission.Admitted admitted
+                ? admissions.copiesFor(admitted.planned(), journal, request)
+                : SourceCopies.NONE;
+        return copies.refusal()
+                .map(why -> new Admission.Refused(new Problem(Problem.Kind.REFUSED, why)).reply(journal))
+                .orElseGet(() -> reply(admission, journal).alsoWaitingFor(copies.blockers()));
     }
 
     private PlanReply reply(Admission admission, Journal journal) {

@@ -202,7 +202,9 @@ public final class MigrationIntake {
                     "%s is running. This one would have to wait for%s\nNothing was changed. To queue it, leave out --no-wait.",
                     waiting.blockers().equals(List.of(Blocker.LARGE_LOAD))
                             ? "A large transaction"
-                            : "Another migration",
+                            : waiting.blockers().stream().allMatch(Blocker::awaitsSource)
+                                    ? "A source's copy"
+                                    : "Another migration",
                     waiting.blockers().stream().map(Blocker::inWords).collect(Collectors.joining("\n  ", "\n  ", ""))));
         }
         if (journal.queue().entries().size() >= MigrationQueue.CAPACITY) {

@@ -258,7 +258,7 @@ public final class Migrations {
     }
 
     public List<MigrationReport> history() {
-        return term.state().journal().reports(term.loop().wallMillis(), term.ledger()::loadInTheWayOf);
+        return term.state().journal().reports(term.loop().wallMillis(), term::dataAwaitedBy);
     }
 
     private Step swap(RunningMigration ready, Swaps.Finding.Valid merge) {

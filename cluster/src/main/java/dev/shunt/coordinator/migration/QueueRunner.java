@@ -1,7 +1,10 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
 import dev.shunt.admin.RestoreFence;
+import dev.shunt.change.Blocker;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.Faults;
@@ -12,6 +15,7 @@ import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.loop.Futures;
 import java.util.HashSet;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -27,7 +31,6 @@ public final class QueueRunner {
     private final Starter starter;
     private final Set<Long> starting = new HashSet<>();
     private Optional<Journal> reviewed = Optional.empty();
-    private boolean wasLoading;
     private final Restarts restarts;
     private Set<Long> werePausing = Set.of();
 
@@ -40,20 +43,20 @@ public final class QueueRunner {
 
     public void review() {
         Journal journal = term.state().journal();
-        boolean loading = !journal.queue().entries().isEmpty() && term.ledger().hasUnpublishedLargeLoad();
-        Set<Long> pausing = restarts.pausing();
-        if (reviewed.equals(Optional.of(journal)) && loading == wasLoading && pausing.equals(werePausing)) {
+        term.awaitedCopies().retain(id -> journal.queue().find(id).isPresent());
+        var pausing = new HashSet<>(restarts.pausing());
+        journal.queue().entries().stream()
+                .filter(entry -> !term.dataAwaitedBy(entry).isEmpty())
+                .forEach(entry -> pausing.add(entry.id()));
+        if (reviewed.equals(Optional.of(journal)) && pausing.equals(werePausing)) {
             return;
         }
-        wasLoading = loading;
         werePausing = pausing;
         reviewed = Optional.of(journal);
         for (QueuedMigration entry : journal.queue().entries()) {
             if (journal.blockersOf(entry.id(), entry.claim()).isEmpty()
-                    && term.ledger()
-                            .loadInTheWayOf(entry.claim(), entry.request())
-                            .isEmpty()
                     && !pausing.contains(entry.id())
+                    && !Preparation.isRunningFor(entry, journal)
                     && starting.add(entry.id())) {
                 term.afterwards(starter.untilDecided(() -> attempt(entry.id())), () -> {
                     starting.remove(entry.id());
@@ -69,11 +72,57 @@ public final class QueueRunner {
         if (queued.isEmpty() || restarts.pausing().contains(id)) {
             return CompletableFuture.completedFuture(Optional.of(new Starter.Result.Applied()));
         }
-        return admissions
-                .admit(journal, id, queued.get().request())
-                .exceptionallyCompose(QueueRunner::refuseIfBroken)
-                .thenComposeAsync(admission -> record(id, stepFor(queued.get(), admission, journal)), term.loop())
+        PlanRequest request = Preparation.remainderOf(queued.get(), journal, new DeclarationPlanning(term).live());
+        return admit(journal, id, request)
+                .thenComposeAsync(admission -> stepAfter(queued.get(), request, admission, journal), term.loop())
+                .thenComposeAsync(step -> record(id, step), term.loop())
                 .thenApply(result -> Optional.of(result).filter(_ -> !(result instanceof Starter.Result.Overtaken)));
+    }
+
+    private CompletableFuture<Admission> admit(Journal journal, long id, PlanRequest request) {
+        return admissions.admit(journal, id, request).exceptionallyCompose(QueueRunner::refuseIfBroken);
+    }
+
+    /** One that waits only for sources has its {@link Preparation} begun, if it needs one. */
+    private CompletableFuture<Step> stepAfter(
+            QueuedMigration entry, PlanRequest request, Admission admission, Journal journal) {
+        Step own = stepFor(entry, admission, journal);
+        if (!(own instanceof Step.Enqueue && admission instanceof Admission.MustWait waiting)) {
+            return CompletableFuture.completedFuture(own);
+        }
+        SourceCopies copies = admissions.copiesFor(waiting.planned(), journal, request);
+        term.awaitedCopies().note(entry.id(), copies.preparation().isPresent() ? List.of() : copies.awaited());
+        if (copies.preparation().isEmpty() || !waiting.blockers().stream().allMatch(Blocker::awaitsSource)) {
+            return CompletableFuture.completedFuture(own);
+        }
+        Optional<MigrationReport> earlier = Preparation.endedFor(entry, journal);
+        if (earlier.isPresent()) {
+            return CompletableFuture.completedFuture(refusal(
+                    entry.id(),
+                    "The tables that migration %d was to add for it are not followed. Apply it again."
+                            .formatted(earlier.get().id())));
+        }
+        PlanRequest tables = copies.preparation().get();
+        return admit(journal, entry.id(), tables)
+                .thenApplyAsync(
+                        ofTables -> switch (ofTables) {
+                            case Admission.Refused(Problem problem) -> refusal(entry.id(), problem.message());
+                            case Admission.MustWait _ -> own;
+                            // It may have been cancelled meanwhile.
+                            case Admission.Admitted _
+                            when term.state().journal().queue().find(entry.id()).isEmpty() -> refusal(entry.id(), "");
+                            case Admission.Admitted admitted -> {
+                                long now = term.loop().wallMillis();
+                                yield starter.beginning(
+                                        journal.lastMigration() + 1,
+                                        Preparation.submissionFor(entry, now),
+                                        tables,
+                                        admitted,
+                                        journal,
+                                        now);
+                            }
+                        },
+                        term.loop());
     }
 
     private Step stepFor(QueuedMigration entry, Admission admission, Journal journal) {
@@ -91,6 +140,9 @@ public final class QueueRunner {
                 new Step.Dequeue(entry.id(), Phase.DONE, "", term.loop().wallMillis());
             case Admission.Admitted admitted ->
                 entry.expected()
+                        .map(shown -> Preparation.endedFor(entry, journal).isPresent()
+                                ? Preparation.allowingForRows(shown)
+                                : shown)
                         .flatMap(expected -> Staleness.afterWaiting(
                                 expected, admitted.planned().plan().tables()))
                         .map(why -> refusal(entry.id(), why))

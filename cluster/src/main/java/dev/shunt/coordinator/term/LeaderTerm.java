@@ -2,11 +2,13 @@ package dev.shunt.coordinator.term;
 
 import dev.shunt.admin.SinkHost;
 import dev.shunt.admin.SourceHost;
+import dev.shunt.change.Blocker;
 import dev.shunt.codec.Codec;
 import dev.shunt.codec.Feature;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Ledger;
+import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Verdict;
 import dev.shunt.load.KeyReader;
@@ -18,10 +20,12 @@ import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,6 +35,7 @@ public final class LeaderTerm {
 
     private static final Logger LOG = LoggerFactory.getLogger(LeaderTerm.class);
 
+    private final AwaitedCopies awaitedCopies = new AwaitedCopies();
     private final long number;
     private final Surroundings surroundings;
     private final Runnable review;
@@ -99,6 +104,18 @@ public final class LeaderTerm {
 
     public SourceHost sources() {
         return surroundings.sources();
+    }
+
+    public AwaitedCopies awaitedCopies() {
+        return awaitedCopies;
+    }
+
+    /** What a queued migration waits for, apart from other migrations. */
+    public List<Blocker> dataAwaitedBy(QueuedMigration entry) {
+        return Stream.concat(
+                        ledger().loadInTheWayOf(entry).stream(),
+                        awaitedCopies.blockersOf(entry.id(), sources()).stream())
+                .toList();
     }
 
     /** For work that blocks. */

@@ -87,6 +87,14 @@ public final class KafkaReader {
         });
     }
 
+    /** Whether the topic of the table with this {@link Target#id} has once been read to its end. */
+    public static boolean hasCopied(SourceRecord record, int table) {
+        return record.positionAs(Offsets.class)
+                .map(offsets -> offsets.tables().get(table))
+                .filter(topic -> topic.begunAtMillis() <= record.currentAtMillis())
+                .isPresent();
+    }
+
     /** A record from a backup, for a cluster in which its tables have other ids. */
     public static SourceRecord restore(SourceRecord saved, Map<Integer, Integer> ids) {
         return saved.translate(

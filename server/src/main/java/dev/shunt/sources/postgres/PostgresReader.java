@@ -78,6 +78,15 @@ public final class PostgresReader {
         }
     }
 
+    /** Whether the log has all the rows of the table with this {@link Target#id}. */
+    public static boolean hasCopied(SourceRecord record, int table) {
+        return record.positionAs(Position.class)
+                .map(position -> position.tables().get(table))
+                .filter(copy -> copy.lsn().isPresent()
+                        && copy.fill().filter(Fill::bringsRows).isEmpty())
+                .isPresent();
+    }
+
     /** Says which column the server lacks, if it can be asked. {@code tables} are by their names there. */
     public static Optional<String> findLackingColumn(SourceSpec.Postgres spec, Map<String, ColumnMatcher> tables) {
         try (var server = new Server(spec)) {

@@ -1,0 +1,116 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.admin.Declarations;
+import dev.shunt.admin.FirstCopy;
+import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.SourceHost;
+import dev.shunt.change.Blocker;
+import dev.shunt.coordinator.term.AwaitedCopies.Copy;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.Downstream;
+import dev.shunt.planner.GraphVersion;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Keeps a view from going live over a table that its source has not copied. Such a migration waits in the queue, and a
+ * {@link Preparation} first creates and follows the table if that is needed.
+ *
+ * <p>A live view has an answer to lose, so it waits for as long as it takes, and the change is refused if the copy cannot be made. A
+ * new one goes ahead then, and shows its source's state. So does all of a first graph, as its origins are often set up after it.
+ *
+ * @param awaited the copies that sources are making
+ */
+record SourceCopies(
+        List<Copy> awaited, Optional<PlanRequest> preparation, List<Blocker> blockers, Optional<String> refusal) {
+    static final SourceCopies NONE = new SourceCopies(List.of(), Optional.empty(), List.of(), Optional.empty());
+
+    static SourceCopies of(PlannedChange planned, PlanRequest request, GraphVersion live, SourceHost sources) {
+        var before = new Declarations(sources.declared(), Map.of());
+        Declarations after = before.with(planned.declarations());
+        if (after.sources().isEmpty() || live.catalog().relations().isEmpty()) {
+            return NONE;
+        }
+        var preparation = new Preparation(planned, request, live, before);
+        Map<StoreId, String> followed = new HashMap<>();
+        sourceByTable(before, live.catalog())
+                .forEach((table, source) -> followed.put(storeOf(table, live.catalog()), source));
+        var awaited = new ArrayList<Copy>();
+        var toPrepare = new TreeSet<String>();
+        var blockers = new ArrayList<Blocker>();
+        GraphVersion next = planned.plan().next();
+        for (var entry : sourceByTable(after, next.catalog()).entrySet()) {
+            String table = entry.getKey();
+            StoreId store = storeOf(table, next.catalog());
+            String source = followed.getOrDefault(store, entry.getValue());
+            Optional<FirstCopy> state =
+                    Optional.ofNullable(followed.get(store)).map(_ -> sources.firstCopyOf(source, store));
+            if (state.filter(FirstCopy.Done.class::isInstance).isPresent()) {
+                continue;
+            }
+            var readers = new TreeSet<>(viewsOver(store, next));
+            viewsOver(store, live).forEach(readers::remove);
+            if (readers.isEmpty()) {
+                continue;
+            }
+            readers.retainAll(live.catalog().relations().keySet());
+            Optional<String> obstacle = state.isEmpty()
+                    ? preparation.obstacleTo(source, table)
+                    : state.filter(FirstCopy.Stopped.class::isInstance)
+                            .map(stop ->
+                                    "the source is stopped: %s. Mend that, with the views as they are live, and apply this again"
+                                            .formatted(((FirstCopy.Stopped) stop).why()));
+            if (obstacle.isPresent() && !readers.isEmpty()) {
+                return refusing("%s would read %s before source %s has copied it, as %s.\nThe views were not changed."
+                        .formatted(readers.first(), table, source, obstacle.get()));
+            } else if (state.isPresent()) {
+                var copy = new Copy(source, table, store, !readers.isEmpty());
+                awaited.add(copy);
+                copy.blockerAt(state.get()).ifPresent(blockers::add);
+            } else if (obstacle.isEmpty()) {
+                toPrepare.add(source);
+                blockers.add(Blocker.copyBy(
+                        source,
+                        ("views come to read %s. That table is added and copied first, outside any budget,"
+                                        + " and stays if the rest is cancelled or refused")
+                                .formatted(table)));
+            }
+        }
+        return new SourceCopies(
+                awaited,
+                toPrepare.isEmpty() ? Optional.empty() : Optional.of(preparation.requestFor(toPrepare)),
+                blockers,
+                Optional.empty());
+    }
+
+    private static SourceCopies refusing(String why) {
+        return new SourceCopies(List.of(), Optional.empty(), List.of(), Optional.of(why));
+    }
+
+    private static Map<String, String> sourceByTable(Declarations declarations, Catalog catalog) {
+        var found = new TreeMap<String, String>();
+        declarations
+                .sources()
+                .forEach((source, spec) -> spec.tables().keySet().stream()
+                        .filter(catalog.tables()::containsKey)
+                        .forEach(table -> found.put(table, source)));
+        return found;
+    }
+
+    private static StoreId storeOf(String table, Catalog catalog) {
+        return catalog.tables().get(table).store().id();
+    }
+
+    private static List<String> viewsOver(StoreId table, GraphVersion version) {
+        Catalog catalog = version.catalog();
+        return Downstream.views(Downstream.of(List.of(table), List.of(version.dataflow())), catalog).stream()
+                .filter(name -> !catalog.tables().containsKey(name) && !catalog.isIndex(name))
+                .toList();
+    }
+}
