@@ -45,6 +45,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
 import java.util.function.LongFunction;
 import java.util.stream.IntStream;
@@ -830,6 +832,41 @@ class CostlyLoadTest {
                         .ofTwins())
                 .isTrue();
         assertThat(world.counts()).containsKey("read: of a held version's twins");
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {200, 300, 400, 500, 600, 700, 800})
+    void oneThatCatchesUpTooLateForItsTwinsIsPromotedOnlyAfterTheLoad(int millisBeforeTheLoad) {
+        long hold = await(cluster.operator.follow(
+                        regroup(new PlanOptions(false, false, true, Optional.empty()).holding(true))))
+                .id();
+        var isHeavy = new AtomicBoolean(true);
+        Outpacing.begin(
+                cluster, epoch -> isHeavy.get() && epoch.writes().stream().anyMatch(writes -> writes.rows() > 0));
+        pointOf(client().write(basis, List.of(put("orders", FIRST_KEY - 1, 1, 50, 1))));
+        BooleanSupplier isBehind =
+                () -> cluster.state().journal().running(hold).orElseThrow().isHeldButBehind();
+        world.runUntil("a hold that is behind", PATIENCE, isBehind);
+        isHeavy.set(false);
+        world.runFor(ofMillis(millisBeforeTheLoad));
+        CommitPoint load = costlyLoad(ALWAYS_LARGE_ROWS + 100);
+        world.runUntil("its catching up", PATIENCE, () -> !isBehind.getAsBoolean());
+        boolean lacksTwins = ledger().lacksTwins(
+                        cluster.state().journal().running(hold).orElseThrow().migration());
+
+        CompletableFuture<MigrationReport> promoted = cluster.operator.promote(hold);
+        world.runUntil(
+                "the swap",
+                PATIENCE,
+                () -> cluster.state()
+                        .journal()
+                        .running(hold)
+                        .filter(running -> !running.swapped())
+                        .isEmpty());
+
+        assertThat(!lacksTwins || cluster.state().published().point().covers(load))
+                .isTrue();
+        assertThat(await(promoted).phase()).isEqualTo(Phase.DONE);
     }
 
     @Test

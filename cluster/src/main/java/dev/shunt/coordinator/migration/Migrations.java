@@ -112,6 +112,10 @@ public final class Migrations {
         if (held.get().isHeldButBehind()) {
             return promoteOnceCaughtUp(request);
         }
+        if (term.ledger().swapAwaitsLoad(held.get().migration())) {
+            // It caught up just after a large load had chosen its twins. The client asks again.
+            return watch(migration).thenApply(ApplyReply::of);
+        }
         Optional<Swaps.Finding> finding =
                 held.filter(_ -> !swaps.isBusy()).flatMap(ready -> swaps.check(ready, journal));
         if (finding.isEmpty()) {
