@@ -316,3 +316,4 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A sink's copy never ended, and three needless stops of PostgreSQL sources (X1, X6, X9, X10)](sink-copy-and-postgres-stops.md)
 - [Splitting a source's table emptied its views (Q3)](../views-wait-for-copies.md)
 - [A hold could be promoted in the middle of a large load](promoted-without-twins.md)
+- [A large transaction that was given up undid a later upsert (J1)](upsert-undone-by-a-given-up-load.md)

@@ -462,28 +462,16 @@ final class DataStatements {
             latest.close();
             throw e;
         }
-        if (mayMissRowsOf(load.get(), bound) && !isAwaited(load.get(), latest)) {
-            // Its client may have sent this statement after it, so it must not end up on top.
+        List<String> names = namesReadBy(bound).distinct().toList();
+        boolean writes = !(bound instanceof BoundStatement.Query);
+        if (writes && names.stream().anyMatch(load.get().affected()::contains) && !isAwaited(load.get(), latest)) {
+            // The load's client may have sent this statement after it. A row that the statement reads and leaves
+            // alone meets none of the load's locks, so the load would end up on top.
             CommitPoint point = latest.point();
             latest.close();
             return transaction.snapshotAfterLoad(point);
         }
-        return new ReadsDuringLoad(transaction, client)
-                .choose(
-                        latest,
-                        load.get(),
-                        namesReadBy(bound).distinct().toList(),
-                        !(bound instanceof BoundStatement.Query));
-    }
-
-    private static boolean mayMissRowsOf(UnfinishedLoad load, BoundStatement statement) {
-        return switch (statement) {
-            case BoundStatement.Update update ->
-                load.affected().contains(update.table().name());
-            case BoundStatement.Delete delete ->
-                load.affected().contains(delete.table().name());
-            case BoundStatement.Insert _, BoundStatement.Query _ -> false;
-        };
+        return new ReadsDuringLoad(transaction, client).choose(latest, load.get(), names, writes);
     }
 
     /** Closes the snapshot if it throws. */

@@ -71,7 +71,7 @@ public final class FakeDatabase implements Database {
 
     private record Row(RowChange change, long writtenAt) {}
 
-    private record LargeLoad(String table, CommitPoint from, Map<Key, Row> before) {}
+    private record LargeLoad(String table, CommitPoint from, Map<Key, Row> before, boolean hasTwins) {}
 
     private final Map<String, SourceOffset> sourceOffsets = new HashMap<>();
     private final AtomicInteger openSnapshots = new AtomicInteger();
@@ -91,6 +91,7 @@ public final class FakeDatabase implements Database {
     private long loadedAt;
     private int doubts;
     private volatile boolean reserved;
+    private volatile boolean loadsAreAwaited = true;
     private volatile List<SetAside> setAside = List.of();
     private Optional<LargeLoad> largeLoad = Optional.empty();
     private Runnable beforeCommit = () -> {};
@@ -166,7 +167,17 @@ public final class FakeDatabase implements Database {
 
     /** One whose tables have no twins. It has no rows, and ends when somebody waits for it. */
     public synchronized void beginLargeLoad(String table) {
-        largeLoad = Optional.of(new LargeLoad(table, new CommitPoint(position++), committed));
+        largeLoad = Optional.of(new LargeLoad(table, new CommitPoint(position++), committed, false));
+    }
+
+    /** As {@link #beginLargeLoad}, but all that it affects can be read meanwhile. */
+    public synchronized void beginLargeLoadWithTwins(String table) {
+        largeLoad = Optional.of(new LargeLoad(table, new CommitPoint(position++), committed, true));
+    }
+
+    /** No client waits for a large load any longer. */
+    public void giveUpLoads() {
+        loadsAreAwaited = false;
     }
 
     /** One that may have any key, until it is published. It has no rows. */
@@ -306,7 +317,7 @@ public final class FakeDatabase implements Database {
 
     @Override
     public boolean isLoadAwaited(CommitPoint from) {
-        return true;
+        return loadsAreAwaited;
     }
 
     /** Each is lost at once. */
@@ -372,7 +383,7 @@ public final class FakeDatabase implements Database {
                 Optional.of(new UnfinishedLoad(
                         load.from,
                         below,
-                        below,
+                        load.hasTwins ? Set.of() : below,
                         changed,
                         Optional.of(() -> pin(load.from, load.before, Optional.empty())))));
     }
