@@ -120,6 +120,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Outputs: positions that no replay can move, and a difference that needs no old version](outputs.md)
 - [What a change writes, and what the log waits for](bytes-written.md)
 - [Estimates against outcomes](estimates-against-outcomes.md)
+- [Upkeep is priced against what it replaces (Q1, ST1)](upkeep-against-what-it-replaces.md)
 - [Fewer passes in a migration](fewer-passes.md)
 - [Grants](grants.md)
 - [Slower machines lead fewer shards](leaders-by-speed.md)

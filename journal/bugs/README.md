@@ -45,7 +45,6 @@ Nor is it one that a plain `revert` is refused after a migration of only sources
 - A node ended twice, and its log was not kept. [A race that fits both cases](migration-ended-while-its-swap-was-decided.md) is fixed, but is not proven to have been the cause.
 - A pause of all nodes counts towards a transaction's allowance, and another table's cheap views may be set aside with it. A node that is reached only through a third is not told when it may stop.
 - The check for MySQL's lost commits sees only each server's highest GTID. A name that is dropped while an `apply` is being planned may keep that grant. Long rows that are not yet in a file are read without a turn.
-- An `apply` without limits estimated 2.3M rows where 9.6M were due, filled the disk, and stopped writes for 26 s.
 - Beside hot rows and repeated `COPY`s, a `DELETE` outside a load once waited 9.5 s.
 - A keyless table is compared in one transaction, of 5 s for 150,000 rows.
   A quiet MySQL source without heartbeats once said `fresh`, which is right for 10 s after a transaction. The comparison rightly stops at MySQL's `YEAR` 0000, which Debezium sends as another number. A date in the year 0 was not tried.

@@ -43,3 +43,17 @@ While another migration has something to build, the pause stays at 10 s, as all 
 **Tests.** `FullDiskTest.untilThenItDoesNotFillTheDiskAgain` and the case after it.
 
 **Cost.** If room is made on another node than the fullest, the views stay stopped until the pause is over. A new coordinator starts again at 10 s.
+
+## It took the room of writers first
+An `apply` without limits estimated 2.3M rows where 9.6M were due, and stopped writes for 26 s. We repeated it with eight rare keys of a self-join, which a small
+sample misses: 1.2M rows were estimated and 10M were due. On a disk of 700 MB, writers got `53100` for 23 s.
+
+**Cause.** Writers stop at 256 MB free, but a backfill went on to 32 MB. What it had saved then stayed through the pause and the second try.
+
+**Fix.** A backfill's files stop at 384 MB, or 16 MB below what was free when it began, so that small edits still work on a full disk. `FullDisks` pauses builds at the same mark,
+for nodes that only follow, and large merges leave it too. Admission and the reservation allow for the gap, so that writers cannot push an admitted change over the mark.
+A better estimate would not do: any sample misses some key.
+
+**Tests.** `LeaderStateTest.aBackfillStopsWhileWritersStillHaveRoom`, `FullDiskTest.andBeforeItHasTakenTheRoomOfWriters`.
+
+**Cost.** A large change, or the way back from a rebuild, needs more free disk.

@@ -133,7 +133,7 @@ final class EstimateBenchmark {
 
         long start = nanos();
         WorkCount count = EstimateRig.model(
-                        rig, old, plan, new Observations.Traffic(0, 0, rates), Boolean.getBoolean("glance"))
+                        rig, live.next(), plan, new Observations.Traffic(0, 0, rates), Boolean.getBoolean("glance"))
                 .count();
         long estimated = nanos();
         Map<Integer, Long> written =

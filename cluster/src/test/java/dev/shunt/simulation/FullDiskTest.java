@@ -18,6 +18,7 @@ import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.storage.ReserveReachedException;
+import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.NodeId;
 import dev.shunt.work.WorkFailure;
 import java.io.IOException;
@@ -91,6 +92,17 @@ class FullDiskTest {
         cluster.audits.migrations().cancelling(beginAndSaveMuch());
 
         cluster.disk(cluster.nodes().getLast()).setFull(true);
+        rehearsal.world.runFor(ofSeconds(15));
+
+        assertThat(cluster.state().journal().history().reports().getLast().detail())
+                .contains("too full");
+    }
+
+    @Test
+    void andBeforeItHasTakenTheRoomOfWriters() {
+        cluster.audits.migrations().cancelling(beginAndSaveMuch());
+
+        cluster.disk(cluster.nodes().getLast()).reportFree(StateResources.LEAST_FREE_DISK_BYTES + (64 << 20));
         rehearsal.world.runFor(ofSeconds(15));
 
         assertThat(cluster.state().journal().history().reports().getLast().detail())

@@ -43,7 +43,7 @@ public record Census(GraphVersion live, Optional<String> only) {
     }
 
     public Sizes sizes(Observations observed) {
-        var contents = new ExpectedContents(new Scope(live.dataflow(), live.dataflow()), observed, Budget.UNLIMITED);
+        var contents = new ExpectedContents(new Scope(live), observed, Budget.UNLIMITED);
         var bytes = new HashMap<String, Double>();
         live.catalog()
                 .tables()

@@ -13,12 +13,32 @@ import java.util.function.BinaryOperator;
 record ChangedRows(Map<Integer, Double> rowsByCause) {
     static final ChangedRows NONE = new ChangedRows(Map.of());
 
+    /** The cause that is the passing of time. */
+    static final int CLOCK = -1;
+
+    private static final int ANY_WRITE = -2;
+
     static ChangedRows of(int cause, double rows) {
         return rows > 0 ? new ChangedRows(Map.of(cause, rows)) : NONE;
     }
 
     double rows() {
         return rowsByCause.values().stream().mapToDouble(Double::doubleValue).sum();
+    }
+
+    /** As if every write set off the changes of all live stores together, so that they reach the same rows wherever they meet. */
+    ChangedRows withOneCauseOfWrites() {
+        return of(CLOCK, rowsOfTheClock()).plus(of(ANY_WRITE, rows() - rowsOfTheClock()));
+    }
+
+    double rowsOfTheClock() {
+        return rowsByCause.getOrDefault(CLOCK, 0.0);
+    }
+
+    ChangedRows withTheClockTimes(double factor) {
+        var scaled = new TreeMap<>(rowsByCause);
+        scaled.computeIfPresent(CLOCK, (_, rows) -> rows * factor);
+        return new ChangedRows(scaled);
     }
 
     /** With changes to other rows, as of another branch of a union. */

@@ -30,13 +30,10 @@ public final class CostModel {
     private static final double LOAD_THAT_STAYS = 0.35;
 
     /** An epoch may take this long however few rows it has. Fewer and longer epochs save that. */
-    private static final double SECONDS_OF_AN_EMPTY_EPOCH = 0.1;
+    static final double SECONDS_OF_AN_EMPTY_EPOCH = 0.1;
 
     /** Long epochs show that writes nearly fill the cores. If they take a second, a burst leaves backfills about a sixth. */
     private static final double SLOWING_PER_EPOCH_SECOND = 5.5;
-
-    /** Even a cluster that is always busy is taken to have some room, so that it can still be changed. */
-    private static final double MOST_LOAD_THAT_STAYS = 0.75;
 
     /** The epoch that is running when the migration begins. Its fills then go first, and its swap needs none. */
     private static final int EPOCHS_OF_WAITING = 1;
@@ -45,9 +42,6 @@ public final class CostModel {
     private static final double STAGE_SECONDS = 0.06;
 
     private static final double EPOCHS_OF_A_STAGE = 0.5;
-
-    /** A refusal rests on a close look, whose counts are tested to this factor. New state that takes so many times the upkeep of the old is costlier. */
-    private static final double CLEARLY_COSTLIER = 2;
 
     private static final double SECONDS_WORTH_A_WARNING = 2;
 
@@ -61,7 +55,7 @@ public final class CostModel {
     private final Footprint footprint;
     private final WorkCount count;
     private final Optional<WorkCount> wayBack;
-    private final FreedUpkeep freedUpkeep;
+    private final Replacement replacement;
     private final int shards;
 
     public CostModel(Plan plan, Scope scope, Observations observed, Speed speed, Budget budget, ExpressionTimer timer) {
@@ -73,7 +67,7 @@ public final class CostModel {
                         observed.shape().shardCount(),
                         observed.shape().staying().size()),
                 scope.wayBack().map(back -> new WorkCount(back, observed, budget, timer)),
-                new FreedUpkeep(scope, plan.next(), observed, timer),
+                new Replacement(scope, observed, timer),
                 observed,
                 speed,
                 budget.cpuShare().orElse(1.0));
@@ -83,7 +77,7 @@ public final class CostModel {
             Plan plan,
             Footprint footprint,
             Optional<WorkCount> wayBack,
-            FreedUpkeep freedUpkeep,
+            Replacement replacement,
             Observations observed,
             Speed speed,
             double cpuShare) {
@@ -92,23 +86,23 @@ public final class CostModel {
         this.speed = speed.forWorkOf(footprint.count().steps() / footprint.shards());
         this.cpuShare = cpuShare;
         this.wayBack = wayBack;
-        this.freedUpkeep = freedUpkeep;
+        this.replacement = replacement;
         this.footprint = footprint;
         count = footprint.count();
         shards = footprint.shards();
     }
 
     CostModel withShare(double share) {
-        return new CostModel(plan, footprint, wayBack, freedUpkeep, observed, speed, share);
+        return new CostModel(plan, footprint, wayBack, replacement, observed, speed, share);
     }
 
     /** More nodes hold less each. They are not taken to be faster, as a shard may have a core of its own already. */
     CostModel withNodes(int more) {
-        return new CostModel(plan, footprint.on(more), wayBack, freedUpkeep, observed, speed, cpuShare);
+        return new CostModel(plan, footprint.on(more), wayBack, replacement, observed, speed, cpuShare);
     }
 
     CostModel retainingNothing() {
-        return new CostModel(plan, footprint.retainingNothing(), wayBack, freedUpkeep, observed, speed, cpuShare);
+        return new CostModel(plan, footprint.retainingNothing(), wayBack, replacement, observed, speed, cpuShare);
     }
 
     /** The scans that would bound what the samples cannot. With their results the model is to be made again. */
@@ -164,8 +158,6 @@ public final class CostModel {
         double slowSeconds = speed.overheadSeconds() + waitSeconds + workSeconds / leastShare;
         double rowsWritten = count.total(work -> work.rowsWrittenIn(seconds));
 
-        double leastUpkeep = count.total(work -> work.leastUpkeepSteps) / shards / bestStepsPerSecond();
-
         var estimate = new Estimate(
                 seconds,
                 upperSeconds(slowSeconds, epochSeconds, speed),
@@ -182,8 +174,7 @@ public final class CostModel {
                 estimate,
                 pacing,
                 upkeep - freed,
-                leastUpkeep,
-                leastLoadAfter(leastUpkeep),
+                BestDay.of(count, replacement, observed, speed),
                 (long) footprint.peakBytes(seconds),
                 wayBack.map(back -> secondsBack(back, pacing)).orElse(0.0));
     }
@@ -204,7 +195,7 @@ public final class CostModel {
                 restoration,
                 new Footprint(back, 0, shards, footprint.nodes()),
                 Optional.empty(),
-                freedUpkeep,
+                replacement,
                 observed,
                 speed,
                 1);
@@ -213,26 +204,6 @@ public final class CostModel {
                 .map(allowed -> rowsPerShard / allowed)
                 .orElse(0.0);
         return model.forecast().estimate().upperSeconds() - FAILOVER_SECONDS + heldBack;
-    }
-
-    /**
-     * If epochs grew as long as they may, and once the old version is no longer retained. State that replaces other state may well
-     * cost no more than that did, so it is counted on top of the present load only if it is clearly costlier.
-     */
-    private double leastLoadAfter(double leastUpkeep) {
-        double onTop = leastLoadNow() + leastUpkeep;
-        if (onTop <= 1 || leastUpkeep <= CLEARLY_COSTLIER * freedUpkeep.leastSteps() / shards / bestStepsPerSecond()) {
-            return leastUpkeep;
-        }
-        double freed = freedUpkeep.steps() / shards / bestStepsPerSecond();
-        return leastUpkeep > CLEARLY_COSTLIER * freed ? onTop - freed : leastUpkeep;
-    }
-
-    /** What the present writes would take if epochs grew as long as they may. */
-    private double leastLoadNow() {
-        Observations.Traffic traffic = observed.traffic();
-        double forRows = 1 - SECONDS_OF_AN_EMPTY_EPOCH / Math.max(SECONDS_OF_AN_EMPTY_EPOCH, traffic.epochSeconds());
-        return traffic.load() * Math.min(forRows, MOST_LOAD_THAT_STAYS);
     }
 
     private double loadThatIsKept() {
@@ -257,17 +228,6 @@ public final class CostModel {
     private double freedShare() {
         double rows = plan.rebuild().isEmpty() ? 0 : observed.traffic().rowsPerSecondOutside(plan.transition());
         return Math.min(secondsFor(Steps.ofChanges(rows)), observed.traffic().load());
-    }
-
-    /**
-     * For refusals that nobody asked for, which must not rest on a bad day, or on a guess that the cluster outruns. Epochs that are long
-     * already have little more to gain, and new state is no cheaper in them than the present state would be.
-     */
-    private double bestStepsPerSecond() {
-        double leastLoad = Math.max(
-                leastLoadNow(), Math.max(LEAST_SHARE, observed.traffic().load()) / 2);
-        double shown = Steps.ofChanges(observed.traffic().allRowsPerSecond()) / shards / leastLoad;
-        return Math.max(shown, 2 * Math.max(speed.stepsPerSecond(), Speed.FIRST_GUESS.stepsPerSecond()));
     }
 
     private double secondsFor(double steps) {

@@ -48,6 +48,7 @@ final class ExpectedContents {
     private final Map<StoreId, Double> fedRows = new HashMap<>();
     private final Map<Source, Supply> sources = new HashMap<>();
     private final Map<Source, Sample> pairsTested = new HashMap<>();
+    private final Map<Source, Map<StoreId, Double>> rowsReached = new HashMap<>();
     private final IdentityHashMap<StoreInput, Double> keyCounts = new IdentityHashMap<>();
     private final IdentityHashMap<StoreInput, Sample> given = new IdentityHashMap<>();
 
@@ -126,6 +127,19 @@ final class ExpectedContents {
     Sample pairsTested(Source join) {
         var _ = of(join);
         return pairsTested.get(join);
+    }
+
+    /** The part of a source's rows that depend on some row of one of its stores. */
+    double shareReachedBy(StoreId store, Source source) {
+        double rows = Math.max(1, of(source).rows().size());
+        return Math.min(rows, rowsReached.getOrDefault(source, Map.of()).getOrDefault(store, rows)) / rows;
+    }
+
+    /** Each of the store's rows is taken to reach at least one, as its partner may be missing only from a sample, or only for now. */
+    private void noteReach(Source source, StoreId store, double rows) {
+        rowsReached
+                .computeIfAbsent(source, _ -> new HashMap<>())
+                .merge(store, Math.max(rows, Math.max(1, of(store).size())), Double::sum);
     }
 
     /** The rows that an input gives to its store. */
@@ -375,6 +389,7 @@ final class ExpectedContents {
         double steps =
                 read * (stepsToRead(own.store()) + Steps.COLUMN * own.columns().size());
         Sample rows = of(own.store()).where(own.filter()).select(own.columns());
+        noteReach(source, own.store(), Double.POSITIVE_INFINITY);
         for (Source.Lookup lookup : source.lookups()) {
             StoreId store = lookup.side().store();
             var key = new Flow(source, Expression.TRUE, lookup.key(), Expression.ONE);
@@ -383,7 +398,10 @@ final class ExpectedContents {
             Sample sought = rows.select(lookup.key());
             double different = distinct.among(key, sought, parts);
             partners = Math.max(partners, new KeyCounts(sought, parts).rowsOfHottestKey());
-            rows = new LookupSample(lookup, scope.store(store), of(store)).appendedTo(rows, different);
+            var found = new LookupSample(lookup, scope.store(store), of(store));
+            rows = found.appendedTo(rows, different);
+            double evenly = rows.size() * Math.min(1, of(store).size() / Math.max(1, different));
+            noteReach(source, store, Math.max(evenly, found.rowsMatched(sought)));
             read += of(store).size();
             double each = Steps.LOOK_UP + Steps.COLUMN * lookup.side().columns().size();
             steps += of(store).size() * (stepsToRead(store) + each) + rows.size() * each;
@@ -414,6 +432,8 @@ final class ExpectedContents {
                         ? 0
                         : Math.max(patched, pairs.ofRows(joined, lefts, rights, sampled)));
         pairsTested.put(joined, join.tested());
+        noteReach(joined, left, Double.POSITIVE_INFINITY);
+        noteReach(joined, right, join.pairs());
         double rows = join.rows().size();
         double reading = of(left).size() * stepsToRead(left) + of(right).size() * stepsToRead(right);
         return new Supply(

@@ -2,6 +2,7 @@ package dev.shunt.estimate;
 
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
+import dev.shunt.storage.state.StateResources;
 import java.util.List;
 
 /**
@@ -9,21 +10,23 @@ import java.util.List;
  *
  * @param upkeepShare the part of the cluster that it takes to keep the added state fresh, less what a rebuild frees
  * @param peakBytes the extra disk that the fullest node is expected to need at most, with what is saved on the way
- * @param leastUpkeepShare the same as {@code upkeepShare}, on the cluster's best day
- * @param leastLoadAfter the part of the time that the present writes would take under the new graph, on that day, if that is too much
  * @param secondsBack the bound on rolling a rebuild back, which its views would wait for too; 0 for any other change
  */
 public record Forecast(
-        Estimate estimate,
-        Pacing pacing,
-        double upkeepShare,
-        double leastUpkeepShare,
-        double leastLoadAfter,
-        long peakBytes,
-        double secondsBack) {
+        Estimate estimate, Pacing pacing, double upkeepShare, BestDay bestDay, long peakBytes, double secondsBack) {
     /** Whoever limits the disk wants to be sure of it, so then the bound counts, and otherwise the expected peak. */
-    public long diskToReserve(Budget budget) {
+    long diskNeeded(Budget budget) {
         return budget.diskBytes().isPresent() ? estimate.diskBytes() : peakBytes;
+    }
+
+    /**
+     * What writers must leave to it, above their own limit. A large build stops before they do, so that gap is reserved too, and up to as
+     * much again for the writes that are under way when they are stopped.
+     */
+    public long diskToReserve(Budget budget) {
+        long needed = diskNeeded(budget);
+        long gap = StateResources.LEAST_FREE_BESIDE_BUILDS - StateResources.LEAST_FREE_DISK_BYTES;
+        return needed <= StateResources.SMALL_BUILD_BYTES ? needed : needed + gap + Math.min(needed, gap);
     }
 
     /** A rebuild may be cancelled, or meet a failing row, at its very end. */
@@ -32,21 +35,21 @@ public record Forecast(
     }
 
     public Forecast with(Pacing other) {
-        return new Forecast(estimate, other, upkeepShare, leastUpkeepShare, leastLoadAfter, peakBytes, secondsBack);
+        return new Forecast(estimate, other, upkeepShare, bestDay, peakBytes, secondsBack);
     }
 
     public Forecast with(Estimate other) {
-        return new Forecast(other, pacing, upkeepShare, leastUpkeepShare, leastLoadAfter, peakBytes, secondsBack);
+        return new Forecast(other, pacing, upkeepShare, bestDay, peakBytes, secondsBack);
     }
 
     /** For a change without a budget. */
     public Forecast reservingNothing() {
-        return new Forecast(estimate, pacing, upkeepShare, leastUpkeepShare, leastLoadAfter, 0, secondsBack);
+        return new Forecast(estimate, pacing, upkeepShare, bestDay, 0, secondsBack);
     }
 
     /** For a change that touches no row. */
     public static Forecast of(Estimate estimate) {
-        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, 0, 0);
+        return new Forecast(estimate, Pacing.FREE, 0, BestDay.IDLE, 0, 0);
     }
 
     /** Where the model has failed. Nothing speaks against the migration, and nothing is learnt from it. */

@@ -3,6 +3,7 @@ package dev.shunt.estimate;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.Units;
+import dev.shunt.storage.state.StateResources;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -15,9 +16,6 @@ import java.util.stream.Stream;
  */
 public final class Judge {
     private static final double FRESHNESS_SECONDS = 10;
-
-    /** Writers are stopped when a disk has less than this. */
-    private static final long DISK_RESERVE_BYTES = 256 << 20;
 
     /** The next estimate will differ a little, and the remedy should hold for that too. */
     static final double MARGIN_OF_REMEDY = 1.5;
@@ -97,10 +95,11 @@ public final class Judge {
     }
 
     private Optional<Objection> freeDisk(long freeBytes) {
-        long needed = forecast.diskToReserve(budget);
-        long usable = Math.max(0, freeBytes - DISK_RESERVE_BYTES);
+        long needed = forecast.diskNeeded(budget);
+        long leftFree = StateResources.LEAST_FREE_DISK_BYTES + forecast.diskToReserve(budget) - needed;
+        long usable = Math.max(0, freeBytes - leftFree);
         return objectIf(
-                needed > Math.max(usable, DISK_RESERVE_BYTES / 16),
+                needed > Math.max(usable, StateResources.SMALL_BUILD_BYTES),
                 format(
                         "The change would write %,d rows and could take %s more disk on the fullest node, which has %s to spare.",
                         estimate.rowsWritten(), Units.size(estimate.diskBytes()), Units.size(usable)),
@@ -125,12 +124,18 @@ public final class Judge {
     }
 
     private Optional<Objection> freshness() {
-        long arriving = estimate.upkeep().arrivingRowsPerSecond();
+        BestDay best = forecast.bestDay();
+        if (best.clockShare() >= 1) {
+            return Optional.of(new Objection(
+                    format(
+                            "The cluster could not keep the new graph fresh: without any write, the rows that change with the time would take at least %s of it.",
+                            Units.percent(best.clockShare())),
+                    "It needs more nodes and shards, or views that the time changes less often.",
+                    true));
+        }
         return objectIf(
-                forecast.leastUpkeepShare() > 1,
-                format(
-                        "The cluster could not keep the new graph fresh: at best it would take in %,.0f rows/s while %,d rows/s arrive.",
-                        arriving / forecast.leastUpkeepShare(), arriving),
+                best.upkeepShare() > 1,
+                "The cluster could not keep the new graph fresh: " + rates(),
                 "It needs more nodes and shards, or fewer writes.",
                 true);
     }
@@ -138,12 +143,18 @@ public final class Judge {
     /** The added state could be kept fresh by itself, but not beside the state that stays. */
     private Optional<Objection> room() {
         return objectIf(
-                forecast.leastLoadAfter() > 1,
+                forecast.bestDay().loadAfter() > 1,
                 format(
-                        "Writers would have to wait: the present writes keep the cluster busy %s of the time, and under the new graph would need at least %s.",
-                        Units.percent(estimate.upkeep().loadBefore()), Units.percent(forecast.leastLoadAfter())),
+                        "Writers would have to wait: they keep the cluster busy %s of the time now. Under the new graph, %s",
+                        Units.percent(estimate.upkeep().loadBefore()), rates()),
                 "It needs more nodes and shards, or fewer writes.",
                 true);
+    }
+
+    private String rates() {
+        return format(
+                "at best it would take in %,.0f changes a second, and clients send %,.0f.",
+                forecast.bestDay().mostSentPerSecond(), forecast.bestDay().sentPerSecond());
     }
 
     private static Optional<Objection> objectIf(boolean holds, String figures, String remedy, boolean dueToTraffic) {

@@ -41,9 +41,19 @@ public record Observations(
      * @param load the part of the time that is spent on epochs
      * @param epochSeconds how long one takes
      * @param rowsPerSecond how many entries are written to each store
+     * @param sentPerSecond how many rows clients and sources insert, update or delete
      */
-    public record Traffic(double load, double epochSeconds, Map<StoreId, Double> rowsPerSecond) {
-        public static final Traffic NONE = new Traffic(0, 0, Map.of());
+    public record Traffic(double load, double epochSeconds, Map<StoreId, Double> rowsPerSecond, double sentPerSecond) {
+        public static final Traffic NONE = new Traffic(0, 0, Map.of(), 0);
+
+        /** With as many rows sent as the busiest store is written. */
+        public Traffic(double load, double epochSeconds, Map<StoreId, Double> rowsPerSecond) {
+            this(
+                    load,
+                    epochSeconds,
+                    rowsPerSecond,
+                    rowsPerSecond.values().stream().reduce(0.0, Math::max));
+        }
 
         double allRowsPerSecond() {
             return rowsPerSecond.values().stream()

@@ -1,5 +1,6 @@
 package dev.shunt.estimate;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
@@ -7,6 +8,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.Depth;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.value.Lists;
@@ -34,34 +36,52 @@ public final class Scope {
     private final List<Store> inOrder;
     private final Set<Set<StoreId>> liveSources = new HashSet<>();
     private final Map<StoreId, List<StoreInput>> added = new LinkedHashMap<>();
+    private final Change change;
     private final Optional<Scope> wayBack;
 
-    public Scope(Dataflow live, Plan plan) {
+    /** What all the scopes of one change share: the table of the clock's ticks, and the version that it leads to. */
+    private record Change(Optional<StoreId> ticks, GraphVersion next) {
+        static Change between(GraphVersion live, GraphVersion next) {
+            return new Change(
+                    Optional.ofNullable(live.catalog().tables().get(ClockTables.TICKS))
+                            .map(table -> table.store().id()),
+                    next);
+        }
+    }
+
+    public Scope(GraphVersion live, Plan plan) {
+        this(live.dataflow(), plan, Change.between(live, plan.next()));
+    }
+
+    /** Of no work at all. */
+    Scope(GraphVersion live) {
+        this(live.dataflow(), live.dataflow(), Change.between(live, live), Optional.empty());
+    }
+
+    private Scope(Dataflow live, Plan plan, Change change) {
         this(
                 live,
                 plan.transition(),
+                change,
                 plan.rebuild()
-                        .map(rebuild -> ofWayBack(live, rebuild.restoration().transition())));
+                        .map(rebuild -> ofWayBack(live, rebuild.restoration().transition(), change)));
     }
 
     /** It starts from the live stores as it has them itself, which is without what was retained. */
-    private static Scope ofWayBack(Dataflow live, Dataflow restoration) {
+    private static Scope ofWayBack(Dataflow live, Dataflow restoration, Change change) {
         Set<StoreId> present = live.storesById().keySet();
         List<Store> kept = restoration.stores().stream()
                 .filter(store -> present.contains(store.id()))
                 .toList();
-        return new Scope(new Dataflow(kept), restoration);
+        return new Scope(new Dataflow(kept), restoration, change, Optional.empty());
     }
 
-    Scope(Dataflow live, Dataflow transition) {
-        this(live, transition, Optional.empty());
+    private Scope(Dataflow live, Dataflow transition, Change change, Optional<Scope> wayBack) {
+        this(live, transition, change, wayBack, Lists.concatenate(live.stores(), transition.stores()));
     }
 
-    private Scope(Dataflow live, Dataflow transition, Optional<Scope> wayBack) {
-        this(live, transition, wayBack, Lists.concatenate(live.stores(), transition.stores()));
-    }
-
-    private Scope(Dataflow live, Dataflow transition, Optional<Scope> wayBack, List<Store> inOrder) {
+    private Scope(Dataflow live, Dataflow transition, Change change, Optional<Scope> wayBack, List<Store> inOrder) {
+        this.change = change;
         this.wayBack = wayBack;
         liveDataflow = live;
         this.live = live.storesById();
@@ -105,13 +125,37 @@ public final class Scope {
         return wayBack;
     }
 
-    /** The work of adding what the live dataflow has and {@code next} lacks, whose upkeep is what the change saves. */
-    Scope ofWhatIsFreedBy(Dataflow next) {
-        List<Store> kept = next.stores().stream()
+    /** Those that a close look under writes needs too, to compare the new state with what it replaces. */
+    public List<StoreId> sampledToCompare() {
+        return Stream.of(ofWhatIsFreed(), ofWhatLasts())
+                .flatMap(scope -> scope.sampled().stream())
+                .distinct()
+                .toList();
+    }
+
+    /** The next version's dataflow, without what it only retains. */
+    Dataflow kept() {
+        return (change.next.retainsPrior() ? change.next.released() : change.next).dataflow();
+    }
+
+    /** The work of adding what the live dataflow has and the {@link #kept} one lacks, whose upkeep is what the change saves. */
+    Scope ofWhatIsFreed() {
+        List<Store> kept = kept().stores().stream()
                 .filter(store -> isLive(store.id()))
                 .map(this::keptOf)
                 .toList();
-        return new Scope(new Dataflow(kept), liveDataflow, Optional.empty(), liveDataflow.stores());
+        var freed = new Scope(new Dataflow(kept), liveDataflow, change, Optional.empty(), liveDataflow.stores());
+        freed.liveSources.addAll(liveSources);
+        return freed;
+    }
+
+    /** The work of adding what the {@link #kept} dataflow has and the live one lacks. */
+    Scope ofWhatLasts() {
+        return new Scope(liveDataflow, kept(), change, Optional.empty());
+    }
+
+    boolean isTicks(StoreId store) {
+        return change.ticks.equals(Optional.of(store));
     }
 
     /** As it is now, less the inputs of the accumulators that it loses. An input that is only exchanged saves nothing. */

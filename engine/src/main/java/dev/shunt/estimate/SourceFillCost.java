@@ -48,8 +48,7 @@ public final class SourceFillCost {
                 sum(rest.estimate(), own),
                 rest.pacing(),
                 rest.upkeepShare(),
-                rest.leastUpkeepShare(),
-                rest.leastLoadAfter(),
+                rest.bestDay(),
                 rest.peakBytes() + disk,
                 rest.secondsBack());
     }

@@ -115,6 +115,10 @@ final class WorkCount {
         double timedSteps;
 
         double leastUpkeepSteps;
+
+        /** Those of them that the passing of time takes. */
+        double leastClockSteps;
+
         double changesPerSecond;
 
         /** What a new changelog grows to, at the present rate of writes. */
@@ -142,6 +146,7 @@ final class WorkCount {
     private final Observations observed;
     private final ExpectedContents contents;
     private final ExpressionCosts expressions;
+    private final ClockChanges clock;
     private final List<InputWork> edges = new ArrayList<>();
     private final Map<StoreId, StoreWork> stores = new LinkedHashMap<>();
     private final Map<Integer, Fill> fills = new LinkedHashMap<>();
@@ -160,6 +165,7 @@ final class WorkCount {
         this.observed = observed;
         contents = new ExpectedContents(scope, observed, budget);
         expressions = new ExpressionCosts(scope, contents, timer);
+        clock = new ClockChanges(scope, observed.shape().shardCount());
         scope.added().forEach((id, inputs) -> count((Store.Derived) scope.store(id), inputs));
     }
 
@@ -188,6 +194,10 @@ final class WorkCount {
                 + fills.values().stream()
                         .mapToDouble(fill -> fill.supply.steps())
                         .sum();
+    }
+
+    double leastUpkeepSteps() {
+        return total(work -> work.leastUpkeepSteps);
     }
 
     /** What the engine takes from a paced migration's allowance: each row that it reads, once for every input. */
@@ -255,6 +265,10 @@ final class WorkCount {
         holder.ifPresent(live -> {
             work.traffic = trafficOf(live);
             work.leastTraffic = work.traffic;
+        });
+        clock.of(store.id()).ifPresent(ticks -> {
+            work.traffic = ticks;
+            work.leastTraffic = ticks;
         });
         work.changesPerSecond = work.traffic.rows();
         if (store instanceof Store.Output output) {
@@ -370,13 +384,31 @@ final class WorkCount {
                             case Source.Unit _, Source.Stored _, Source.FedValues _ -> 0;
                         }
                 : 0;
-        ChangedRows arriving = changes(edge, this::traffic);
-        work.upkeepSteps += arriving.rows() * (edge.stepsOfAChange() + probes);
-        work.traffic = combined(edge, work.traffic, arriving.times(edge.writes.ofAChange() * edge.sharers));
+        double stepsOfEach = edge.stepsOfAChange() + probes;
+        Function<StoreId, ChangedRows> expected = reaching(edge.source(), this::traffic);
+        work.upkeepSteps += changes(edge, expected).rows() * stepsOfEach;
+        work.traffic = combined(edge, work.traffic, written(edge, expected));
 
-        ChangedRows fewest = changes(edge, this::leastTraffic).times(leastPart(edge));
-        work.leastUpkeepSteps += fewest.rows() * (edge.stepsOfAChange() + probes);
-        work.leastTraffic = combined(edge, work.leastTraffic, fewest.times(edge.writes.ofAChange() * edge.sharers));
+        Function<StoreId, ChangedRows> least =
+                reaching(edge.source(), store -> leastTraffic(store).times(leastPart(edge)));
+        ChangedRows fewest = changes(edge, least);
+        work.leastUpkeepSteps += fewest.rows() * stepsOfEach;
+        work.leastClockSteps += fewest.rowsOfTheClock() * stepsOfEach;
+        work.leastTraffic = combined(edge, work.leastTraffic, written(edge, least));
+    }
+
+    /** The changes of an outer side do not reach the rows that have no partner there. */
+    private Function<StoreId, ChangedRows> reaching(Source source, Function<StoreId, ChangedRows> changesOfStore) {
+        return store -> changesOfStore.apply(store).times(contents.shareReachedBy(store, source));
+    }
+
+    private ChangedRows written(InputWork edge, Function<StoreId, ChangedRows> changesOfStore) {
+        return changes(
+                        edge,
+                        store -> changesOfStore
+                                .apply(store)
+                                .withTheClockTimes(ClockChanges.sharePassedOn(edge.input.flow(), store)))
+                .times(edge.writes.ofAChange() * edge.sharers);
     }
 
     /** For the expressions of the input's join, and for the wait while one shard computes those of its hottest key. */
@@ -389,8 +421,9 @@ final class WorkCount {
                 : ROWS_OF_A_CHANGE * steps * Math.min(1, turnover(edge.source(), this::migrated));
         work.steps += once;
         work.timedSteps += once;
-        work.upkeepSteps += steps * turnover(edge.source(), this::traffic);
-        work.leastUpkeepSteps += steps * turnover(edge.source(), this::leastTraffic) * leastPart(edge);
+        work.upkeepSteps += steps * turnover(edge.source(), reaching(edge.source(), this::traffic));
+        work.leastUpkeepSteps +=
+                steps * turnover(edge.source(), reaching(edge.source(), this::leastTraffic)) * leastPart(edge);
     }
 
     /** If the cluster is keeping up with such a join, it may well be that no write goes to its hot keys. Nor need any go to a rare one. */
@@ -399,7 +432,7 @@ final class WorkCount {
     }
 
     private double passesOver(Source source) {
-        return 1 + SECONDS_OF_UPKEEP * turnover(source, this::traffic);
+        return 1 + SECONDS_OF_UPKEEP * turnover(source, reaching(source, this::traffic));
     }
 
     /** The part of a source's rows that change. */
@@ -456,11 +489,13 @@ final class WorkCount {
     }
 
     private ChangedRows leastTraffic(StoreId store) {
-        return stores.containsKey(store) ? stores.get(store).leastTraffic : trafficOf(store);
+        return (stores.containsKey(store) ? stores.get(store).leastTraffic : trafficOf(store)).withOneCauseOfWrites();
     }
 
     private ChangedRows trafficOf(StoreId live) {
-        return ChangedRows.of(live.number(), observed.traffic().of(live));
+        return clock.of(live)
+                .orElseGet(
+                        () -> ChangedRows.of(live.number(), observed.traffic().of(live)));
     }
 
     /** Inputs of one source into the same groups mostly add to the same partial aggregates. */

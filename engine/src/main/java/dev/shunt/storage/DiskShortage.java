@@ -4,7 +4,7 @@ import java.util.Optional;
 
 /** How some work failed for want of room on a disk. */
 public enum DiskShortage {
-    /** It was refused, so as to leave the node enough room for its log. */
+    /** It was refused, so as to leave the node enough room for its log, or for writers. */
     RESERVE_REACHED,
     /** The operating system refused a write. */
     NO_SPACE;

@@ -3,7 +3,7 @@ package dev.shunt.storage;
 import java.io.IOException;
 import java.util.Optional;
 
-/** Thrown in place of a write that would take the log's room. A node that cannot write its log exits. */
+/** Thrown in place of a write that would take the room of the log, or of writers. */
 public final class ReserveReachedException extends IOException implements DiskShortage.Carrier {
     private static final long serialVersionUID = 1;
 

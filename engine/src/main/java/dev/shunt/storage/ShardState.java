@@ -24,9 +24,14 @@ public interface ShardState extends StateReader, AutoCloseable {
     /** A new one, which the caller closes. */
     RunStore runs();
 
+    /** The same for a backfill. It fails sooner than take the disk that writers need. */
+    default RunStore backfillRuns() {
+        return runs();
+    }
+
     /** Likewise, for runs that no checkpoint is expected to hold. They are not sent to the followers ahead of one. */
     default RunStore temporaryRuns() {
-        return runs();
+        return backfillRuns();
     }
 
     /** Ends an epoch, puts in the runs that checkpoints and merges have written, and returns the state as it now stands. */

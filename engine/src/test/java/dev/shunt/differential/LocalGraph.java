@@ -110,8 +110,7 @@ final class LocalGraph implements AutoCloseable {
                 .isInstanceOf(RehearsalOutcome.Passed.class);
         if (rig.dataflow().equals(live.dataflow())) {
             for (int times : List.of(1, 1_000)) {
-                assertThat(EstimateRig.enlarged(rig, live.dataflow(), plan, times)
-                                .upperSeconds())
+                assertThat(EstimateRig.enlarged(rig, live, plan, times).upperSeconds())
                         .isFinite();
             }
         }

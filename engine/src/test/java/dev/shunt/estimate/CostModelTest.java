@@ -119,7 +119,7 @@ class CostModelTest {
     void aPartitionThatLiesOnOneShardTakesLonger() {
         String query = "SELECT id, sum(amount) OVER (PARTITION BY id %% %d ORDER BY id) FROM orders";
         IntToDoubleFunction steps = partitions -> EstimateRig.enlarged(
-                        rig.engine(), rig.live().dataflow(), rig.plan(with(query.formatted(partitions))), 1_000)
+                        rig.engine(), rig.live(), rig.plan(with(query.formatted(partitions))), 1_000)
                 .basis()
                 .stepsPerShard();
 
@@ -208,7 +208,7 @@ class CostModelTest {
     private Estimate atThousandTimes(String aggregate, String filter) {
         Plan plan = rig.plan(with("SELECT region, id %% 10 AS digit, %s FROM orders WHERE %s GROUP BY 1, 2"
                 .formatted(aggregate, filter)));
-        return EstimateRig.enlarged(rig.engine(), rig.live().dataflow(), plan, 1_000);
+        return EstimateRig.enlarged(rig.engine(), rig.live(), plan, 1_000);
     }
 
     @Test
@@ -260,7 +260,7 @@ class CostModelTest {
     }
 
     private Optional<Estimate.HotRow> hotRowAtThousandTimes(String query) {
-        return EstimateRig.enlarged(rig.engine(), rig.live().dataflow(), rig.plan(with(query)), 1_000)
+        return EstimateRig.enlarged(rig.engine(), rig.live(), rig.plan(with(query)), 1_000)
                 .upkeep()
                 .hotRow();
     }
@@ -276,7 +276,7 @@ class CostModelTest {
         Forecast calm = rig.forecast(plan, new Observations.Traffic(0.1, 0.05, Map.of(orders, 5.0)), Budget.UNLIMITED);
 
         assertThat(Judge.explain(Judge.objections(busy, Budget.UNLIMITED, MUCH_DISK), List.of()))
-                .contains("could not keep the new graph fresh", "while 5,000 rows/s arrive");
+                .contains("could not keep the new graph fresh", "changes a second, and clients send 5,000.");
         assertThat(Judge.objections(calm, Budget.UNLIMITED, MUCH_DISK)).isEmpty();
     }
 

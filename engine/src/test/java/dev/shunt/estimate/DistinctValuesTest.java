@@ -17,8 +17,7 @@ class DistinctValuesTest {
                 CREATE VIEW j AS SELECT n.g, count(*) FROM t JOIN n ON n.id = t.id GROUP BY 1;
                 """);
 
-        assertThat(EstimateRig.enlarged(rig.engine(), rig.live().dataflow(), plan, 100)
-                        .rowsRead())
+        assertThat(EstimateRig.enlarged(rig.engine(), rig.live(), plan, 100).rowsRead())
                 .isGreaterThan(1_000_000);
     }
 }

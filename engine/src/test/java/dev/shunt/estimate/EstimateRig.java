@@ -4,7 +4,6 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
@@ -35,6 +34,7 @@ import java.util.stream.LongStream;
 /** A planner and an engine in memory, to hold forecasts against what migrations then do. */
 public final class EstimateRig implements AutoCloseable {
     public static final int SHARDS = 4;
+    private static final int FEW_ROWS = 1_000;
     private static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
 
     private final Planner planner = new Planner();
@@ -95,13 +95,25 @@ public final class EstimateRig implements AutoCloseable {
     }
 
     Forecast forecastEnlarged(Plan plan, int times, Budget budget, LongSupplier clock) {
-        return enlargedModel(engine, live.dataflow(), plan, times, budget, clock)
+        return enlargedModel(engine, live, plan, times, budget, clock).forecast();
+    }
+
+    /** Stores of a few rows, such as the clock's, stay as they are. */
+    Forecast forecastEnlarged(Plan plan, int times, Observations.Traffic traffic) {
+        var scope = new Scope(live, plan);
+        Observations observed = observe(engine, plan, scope, smallCloseLook(scope, SHARDS), 1, traffic);
+        observed.samples()
+                .replaceAll((_, runs) ->
+                        runs.stream().mapToDouble(SampledRows::rows).sum() < FEW_ROWS
+                                ? runs
+                                : runs.stream().map(run -> run.scaled(times)).toList());
+        return new CostModel(plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED, new ExpressionTimer(() -> 0))
                 .forecast();
     }
 
     /** As if every stored row stood for so many, and before any scan. */
     CostModel modelEnlarged(Plan plan, int times, Budget budget) {
-        return enlargedModel(engine, live.dataflow(), plan, times, budget, () -> 0);
+        return enlargedModel(engine, live, plan, times, budget, () -> 0);
     }
 
     public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
@@ -109,7 +121,7 @@ public final class EstimateRig implements AutoCloseable {
     }
 
     CostModel model(Plan plan, Observations.Traffic traffic, Budget budget) {
-        var scope = new Scope(live.dataflow(), plan);
+        var scope = new Scope(live, plan);
         Depth depth =
                 glancing ? scope.glance(SHARDS) : atFullDepth ? scope.closeLook(SHARDS) : smallCloseLook(scope, SHARDS);
         Observations observed = observe(engine, plan, scope, depth, 1, traffic);
@@ -139,7 +151,7 @@ public final class EstimateRig implements AutoCloseable {
     }
 
     /** Estimates a plan as if every stored row stood for many, so that a few rows take the paths of a sample. */
-    public static Estimate enlarged(EngineRig engine, Dataflow live, Plan plan, int times) {
+    public static Estimate enlarged(EngineRig engine, GraphVersion live, Plan plan, int times) {
         return enlargedModel(engine, live, plan, times, Budget.UNLIMITED, () -> 0)
                 .forecast()
                 .estimate();
@@ -147,7 +159,7 @@ public final class EstimateRig implements AutoCloseable {
 
     /** With timed expressions. */
     public static CostModel model(
-            EngineRig engine, Dataflow live, Plan plan, Observations.Traffic traffic, boolean glancing) {
+            EngineRig engine, GraphVersion live, Plan plan, Observations.Traffic traffic, boolean glancing) {
         var scope = new Scope(live, plan);
         int shards = engine.states().size();
         Observations observed =
@@ -157,7 +169,7 @@ public final class EstimateRig implements AutoCloseable {
     }
 
     private static CostModel enlargedModel(
-            EngineRig engine, Dataflow live, Plan plan, int times, Budget budget, LongSupplier clock) {
+            EngineRig engine, GraphVersion live, Plan plan, int times, Budget budget, LongSupplier clock) {
         var scope = new Scope(live, plan);
         Observations observed = observe(
                 engine, plan, scope, smallCloseLook(scope, engine.states().size()), times, Observations.Traffic.NONE);
@@ -169,6 +181,7 @@ public final class EstimateRig implements AutoCloseable {
         int shards = engine.states().size();
         var samples = new HashMap<StoreId, List<SampledRows>>();
         var stores = new LinkedHashSet<>(scope.sampled());
+        stores.addAll(traffic.equals(Observations.Traffic.NONE) ? List.of() : scope.sampledToCompare());
         stores.addAll(new RetainedState(plan.next()).sampled(traffic));
         for (int shard = 0; shard < shards; shard++) {
             try (StateSnapshot state = engine.states().get(shard).seal()) {

@@ -343,7 +343,7 @@ class KnownBudgetBugsTest {
 
         Forecast forecast = rig.forecast(plan, new Observations.Traffic(0.9, 0.5, writes), Budget.UNLIMITED);
 
-        assertThat(forecast.leastLoadAfter()).isPositive();
+        assertThat(forecast.bestDay().loadAfter()).isPositive();
     }
 
     /** The command line retains the old version unless it is told not to. */

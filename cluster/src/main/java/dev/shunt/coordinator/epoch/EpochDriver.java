@@ -535,6 +535,7 @@ final class EpochDriver {
                     .countEpoch(
                             term.loop().now(),
                             took,
+                            writes.rows(),
                             reports.stream().map(EpochReport::rowsWritten).toList());
         } else {
             pace.meter().skipEpoch(term.loop().now());

@@ -9,6 +9,7 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.planner.Downstream;
 import dev.shunt.storage.DiskShortage;
+import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.Collections;
@@ -29,8 +30,8 @@ import org.slf4j.LoggerFactory;
 final class FullDisks {
     private static final Logger LOG = LoggerFactory.getLogger(FullDisks.class);
 
-    /** Writers stop long before this, and a node that cannot write its log exits. */
-    private static final long NEARLY_FULL_BYTES = 64 << 20;
+    /** Less is not worth giving a migration up for, nor another try. */
+    private static final long NOTABLE_BYTES = 64 << 20;
 
     /** A disk that has this much again after a write has failed was not full before that write. */
     private static final long SOME_ROOM_BYTES = 4 << 20;
@@ -54,7 +55,7 @@ final class FullDisks {
     FullDisks(LeaderTerm term, Roster roster) {
         this.term = term;
         this.roster = roster;
-        waysBack = new WayBackRetries(term, PAUSE, NEARLY_FULL_BYTES);
+        waysBack = new WayBackRetries(term, PAUSE, NOTABLE_BYTES);
         pausedUntil = term.loop().now();
     }
 
@@ -114,8 +115,9 @@ final class FullDisks {
         return last != null && last.repeated;
     }
 
+    /** A node stops its own backfills there. But it also takes the files of the shards that it follows, whose leaders may have more room. */
     private boolean nearlyFills(RunningMigration current, NodeId node) {
-        return freeBytes(node) < NEARLY_FULL_BYTES && savedBytes(current, node) > NEARLY_FULL_BYTES;
+        return freeBytes(node) < StateResources.LEAST_FREE_BESIDE_BUILDS && savedBytes(current, node) > NOTABLE_BYTES;
     }
 
     private void rollBack(RunningMigration current, NodeId node) {

@@ -18,7 +18,7 @@ public final class TrafficMeter {
     private static final Duration QUIET = Duration.ofSeconds(1);
 
     /** {@code span} runs from the end of the epoch before. */
-    private record Epoch(Duration span, Duration took, List<Map<StoreId, Long>> rowsWritten) {}
+    private record Epoch(Duration span, Duration took, long rowsSent, List<Map<StoreId, Long>> rowsWritten) {}
 
     private final Deque<Epoch> epochs = new ArrayDeque<>();
     private Duration covered = Duration.ZERO;
@@ -47,8 +47,8 @@ public final class TrafficMeter {
         lastEpochAt = now;
     }
 
-    public void countEpoch(Duration now, Duration took, List<Map<StoreId, Long>> rowsWritten) {
-        epochs.add(new Epoch(now.minus(lastEpochAt), took, rowsWritten));
+    public void countEpoch(Duration now, Duration took, long rowsSent, List<Map<StoreId, Long>> rowsWritten) {
+        epochs.add(new Epoch(now.minus(lastEpochAt), took, rowsSent, rowsWritten));
         covered = covered.plus(epochs.getLast().span);
         lastEpochAt = now;
         while (covered.minus(epochs.getFirst().span).compareTo(WINDOW) >= 0) {
@@ -69,6 +69,9 @@ public final class TrafficMeter {
                     node -> node.forEach((store, rows) -> rates.merge(store, rows / seconds, Double::sum)));
         }
         return new Observations.Traffic(
-                Math.min(1, busySeconds / seconds), busySeconds / Math.max(1, epochs.size()), rates);
+                Math.min(1, busySeconds / seconds),
+                busySeconds / Math.max(1, epochs.size()),
+                rates,
+                epochs.stream().mapToLong(Epoch::rowsSent).sum() / seconds);
     }
 }

@@ -111,7 +111,13 @@ public final class Admissions {
         CLOSE
     }
 
-    private record Candidate(Plan plan, Scope scope, Budget budget, Speed speed, KeyCounter keys) {}
+    /** @param compared further stores to sample, as an objection to the new state's upkeep is checked against what that replaces */
+    private record Candidate(
+            Plan plan, Scope scope, Budget budget, Speed speed, KeyCounter keys, List<StoreId> compared) {
+        Candidate comparing() {
+            return new Candidate(plan, scope, budget, speed, keys, scope.sampledToCompare());
+        }
+    }
 
     /** @param hasWideMargin whether a closer look would hardly find an objection */
     private record Ruling(
@@ -616,22 +622,23 @@ public final class Admissions {
     private Candidate candidate(Journal journal, Plan plan, Budget budget, KeyCounter keys) {
         return new Candidate(
                 plan,
-                new Scope(journal.live().dataflow(), plan),
+                new Scope(journal.live(), plan),
                 budget,
                 Speed.learntFrom(
                         journal.history().reports(), term.shape(), term.loop().cores()),
-                keys);
+                keys,
+                List.of());
     }
 
     private CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {
         if (first.objections.stream().anyMatch(Judge.Objection::dueToTraffic)) {
-            return rule(candidate, Look.CLOSE, SECOND_LOOK);
+            return rule(candidate.comparing(), Look.CLOSE, SECOND_LOOK);
         }
         boolean harmless = first.objections.isEmpty()
                 && (first.hasWideMargin || first.forecast.estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK);
         return harmless || look == Look.CLOSE
                 ? CompletableFuture.completedFuture(first)
-                : rule(candidate, Look.CLOSE, Duration.ZERO);
+                : rule(candidate.comparing(), Look.CLOSE, Duration.ZERO);
     }
 
     /** A budget is judged only on samples of all shards, so it waits out a failover. */
@@ -656,8 +663,7 @@ public final class Admissions {
                                         SqlState.CLUSTER_UNAVAILABLE,
                                         "some shards give no samples, so the budget cannot be judged; see the coordinator's log");
                             }
-                            return surveyor.survey(
-                                    look == Look.CLOSE ? withRetained(stores, candidate.plan) : stores, depth);
+                            return surveyor.survey(look == Look.CLOSE ? sampledClosely(candidate) : stores, depth);
                         },
                         term.loop())
                 .thenComposeAsync(
@@ -672,8 +678,13 @@ public final class Admissions {
                         term.loop().since(start).toMillis()));
     }
 
-    private List<StoreId> withRetained(List<StoreId> stores, Plan plan) {
-        return Stream.concat(stores.stream(), new RetainedState(plan.next()).sampled(surveyor.traffic()).stream())
+    private List<StoreId> sampledClosely(Candidate candidate) {
+        Observations.Traffic traffic = surveyor.traffic();
+        return Stream.of(
+                        candidate.scope.sampled(),
+                        new RetainedState(candidate.plan.next()).sampled(traffic),
+                        candidate.compared)
+                .flatMap(List::stream)
                 .distinct()
                 .toList();
     }
@@ -736,7 +747,7 @@ public final class Admissions {
                 model.scansWanted(),
                 model.scansWanted().isEmpty()
                         && WIDE_MARGIN * forecast.peakBytes() < observed.freeDiskBytes()
-                        && WIDE_MARGIN * forecast.leastUpkeepShare() < 1,
+                        && WIDE_MARGIN * forecast.bestDay().upkeepShare() < 1,
                 observed.freeDiskBytes());
     }
 

@@ -99,10 +99,15 @@ class CatchUpTest {
             LongStream.range(0, ROWS).forEach(keys::add);
             plan = rig.plan(TABLE + reader + VIEW);
             for (int epoch = 0; epoch < 10; epoch++) {
+                long sent = writes;
                 long before = rig.engine().written(table);
                 Duration took = timeOf(epoch(rig.live().dataflow(), INGEST, BuildOrder.NONE));
                 meter.committed(now, new CommitPoint(writes));
-                meter.countEpoch(now, took, List.of(Map.of(table, rig.engine().written(table) - before)));
+                meter.countEpoch(
+                        now,
+                        took,
+                        writes - sent,
+                        List.of(Map.of(table, rig.engine().written(table) - before)));
             }
         }
 

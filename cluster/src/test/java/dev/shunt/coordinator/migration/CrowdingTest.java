@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
+import dev.shunt.estimate.BestDay;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.FillProgress;
@@ -89,6 +90,6 @@ class CrowdingTest {
                 new Estimate.Upkeep(0, 0, 0, load, Optional.empty()),
                 Estimate.Basis.NONE,
                 List.of());
-        return new Forecast(estimate, Pacing.FREE, 0, 0, 0, diskBytes, 0);
+        return new Forecast(estimate, Pacing.FREE, 0, BestDay.IDLE, diskBytes, 0);
     }
 }

@@ -17,6 +17,7 @@ public final class SimulatedDisk {
             new TreeMap<>(Comparator.comparingLong(LoadFile.Name::load).thenComparingInt(LoadFile.Name::number));
     private Set<ShardId> refused = Set.of();
     private boolean full;
+    private long reportedFreeBytes = Long.MAX_VALUE;
     private boolean failsSaves;
     private Duration delay = Duration.ZERO;
 
@@ -55,6 +56,11 @@ public final class SimulatedDisk {
         this.full = full;
     }
 
+    /** Writes to it still succeed. */
+    public void reportFree(long bytes) {
+        reportedFreeBytes = bytes;
+    }
+
     /** While it does, no checkpoint of a shard that its node leads can be written. */
     public void setFailsSaves(boolean fails) {
         failsSaves = fails;
@@ -87,7 +93,7 @@ public final class SimulatedDisk {
     }
 
     long freeBytes() {
-        return full ? 0 : Long.MAX_VALUE;
+        return full ? 0 : reportedFreeBytes;
     }
 
     Copy get(ShardId shard) {

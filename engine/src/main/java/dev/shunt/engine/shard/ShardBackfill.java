@@ -246,7 +246,7 @@ public final class ShardBackfill {
                 read(snapshotStores(), this::snapshot),
                 read(heldStores(), this::before),
                 saved(),
-                state.runs(),
+                state.backfillRuns(),
                 state.temporaryRuns());
     }
 

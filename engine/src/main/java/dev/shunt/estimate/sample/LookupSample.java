@@ -66,6 +66,14 @@ public final class LookupSample {
         return new Sample(joined);
     }
 
+    /** How many of the keys that were {@linkplain #appendedTo sought} have found a row. */
+    public double rowsMatched(Sample sought) {
+        return sought.rows().stream()
+                .filter(key -> find(canonical(key.values())) != nothing)
+                .mapToDouble(Sample.Row::weight)
+                .sum();
+    }
+
     /** If the store's sample has half of its keys, but only a tenth of those that are sought, four fifths of them find nothing. */
     private double chanceOfAnUnseenMatch(Sample sought, double keys) {
         List<List<Object>> different = sought.rows().stream()

@@ -9,6 +9,7 @@ import dev.shunt.trace.Run;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
+import dev.shunt.trace.files.CheckedFiles;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.RunFile;
 import dev.shunt.work.WorkContext;
@@ -132,17 +133,22 @@ public class LeaderState implements ShardState {
 
     @Override
     public RunStore runs() {
-        return openRuns(true);
+        return openRuns(resources::checkRoomForTheLog, true);
+    }
+
+    @Override
+    public RunStore backfillRuns() {
+        return openRuns(resources.checkOfRoomForWriters(), true);
     }
 
     @Override
     public RunStore temporaryRuns() {
-        return openRuns(false);
+        return openRuns(resources.checkOfRoomForWriters(), false);
     }
 
-    private synchronized RunStore openRuns(boolean sendsAhead) {
+    private synchronized RunStore openRuns(CheckedFiles.Action checkRoom, boolean sendsAhead) {
         checkOpen();
-        var runs = new SpillingRuns(files, resources, sendsAhead, openRuns::remove);
+        var runs = new SpillingRuns(files, checkRoom, sendsAhead, openRuns::remove);
         openRuns.add(runs);
         return runs;
     }

@@ -4,6 +4,7 @@ import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.RunStore;
+import dev.shunt.trace.files.CheckedFiles;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.NewFile;
 import dev.shunt.trace.files.RunFile;
@@ -21,16 +22,16 @@ final class SpillingRuns implements RunStore {
     private static final long MOST_HEAP_BYTES = 1 << 20;
 
     private final FileMaker files;
-    private final StateResources resources;
+    private final CheckedFiles.Action checkRoom;
     private final boolean sendsAhead;
     private final Consumer<SpillingRuns> onClose;
     private final Pins pins = new Pins();
     private final Set<NewFile> unfinished = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
 
-    SpillingRuns(FileMaker files, StateResources resources, boolean sendsAhead, Consumer<SpillingRuns> onClose) {
+    SpillingRuns(FileMaker files, CheckedFiles.Action checkRoom, boolean sendsAhead, Consumer<SpillingRuns> onClose) {
         this.files = files;
-        this.resources = resources;
+        this.checkRoom = checkRoom;
         this.sendsAhead = sendsAhead;
         this.onClose = onClose;
     }
@@ -88,7 +89,7 @@ final class SpillingRuns implements RunStore {
     }
 
     private NewFile createFile() {
-        NewFile file = files.create(pins, !sendsAhead, resources::checkRoomForTheLog);
+        NewFile file = files.create(pins, !sendsAhead, checkRoom);
         unfinished.add(file);
         if (closed) {
             file.close();

@@ -2,6 +2,7 @@ package dev.shunt.storage.state;
 
 import dev.shunt.batch.Sizes;
 import dev.shunt.storage.ReserveReachedException;
+import dev.shunt.trace.files.CheckedFiles;
 import dev.shunt.work.WorkContext;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
@@ -26,6 +27,12 @@ public record StateResources(
     /** Room for the log, a checkpoint and a merge, all of which must go on for space ever to be freed. */
     public static final long LEAST_FREE_DISK_BYTES = 256 << 20;
 
+    /** Builds and merges leave writers some room above that, for as long as it takes to give a build up and free its files. */
+    public static final long LEAST_FREE_BESIDE_BUILDS = LEAST_FREE_DISK_BYTES + (128 << 20);
+
+    /** A build may always take so much, or else a graph could not be edited to free a disk that is nearly full. */
+    public static final long SMALL_BUILD_BYTES = 16 << 20;
+
     /** A node that cannot write its log exits. */
     private static final long BYTES_LEFT_TO_THE_LOG = 32 << 20;
 
@@ -46,11 +53,22 @@ public record StateResources(
     /** They leave enough for writes to go on. On a disk that is nearly full they still get some, as only they can free more. */
     long diskBytesForMerges() {
         long free = freeDiskBytes.getAsLong();
-        return Math.max(free - LEAST_FREE_DISK_BYTES, free / 4);
+        return Math.max(free - LEAST_FREE_BESIDE_BUILDS, free / 4);
+    }
+
+    /** For the files of a backfill that starts now, whatever its estimate was. */
+    CheckedFiles.Action checkOfRoomForWriters() {
+        long least = Math.clamp(
+                freeDiskBytes.getAsLong() - SMALL_BUILD_BYTES, BYTES_LEFT_TO_THE_LOG, LEAST_FREE_BESIDE_BUILDS);
+        return () -> checkFree(least);
     }
 
     void checkRoomForTheLog() throws ReserveReachedException {
-        if (freeDiskBytes.getAsLong() < BYTES_LEFT_TO_THE_LOG) {
+        checkFree(BYTES_LEFT_TO_THE_LOG);
+    }
+
+    private void checkFree(long least) throws ReserveReachedException {
+        if (freeDiskBytes.getAsLong() < least) {
             throw new ReserveReachedException();
         }
     }

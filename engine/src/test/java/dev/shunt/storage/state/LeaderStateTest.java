@@ -11,6 +11,7 @@ import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.storage.DiskShortage;
+import dev.shunt.storage.ReserveReachedException;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
@@ -19,6 +20,7 @@ import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayDeque;
+import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
@@ -110,6 +112,40 @@ class LeaderStateTest {
             assertThatThrownBy(() -> output.add(rows(0, 100_000, 1)))
                     .satisfies(failure -> assertThat(DiskShortage.of(failure)).contains(DiskShortage.RESERVE_REACHED));
         }
+    }
+
+    @Test
+    void aBackfillStopsWhileWritersStillHaveRoom() {
+        try (RunStore saved = state.backfillRuns();
+                RunStore temporary = state.temporaryRuns();
+                RunStore ofAnEpoch = state.runs()) {
+            freeDiskBytes.set(StateResources.LEAST_FREE_DISK_BYTES + (64 << 20));
+
+            for (RunStore runs : List.of(saved, temporary)) {
+                assertThatThrownBy(() -> writeALargeRun(runs))
+                        .satisfies(
+                                failure -> assertThat(DiskShortage.of(failure)).contains(DiskShortage.RESERVE_REACHED));
+            }
+            assertThat(writeALargeRun(ofAnEpoch)).isEqualTo(100_000);
+        }
+    }
+
+    @Test
+    void aSmallOneGoesOnThoughTheDiskIsFullerThanThat() {
+        freeDiskBytes.set(100 << 20);
+        try (RunStore runs = state.backfillRuns()) {
+            freeDiskBytes.addAndGet(-(8 << 20));
+            assertThat(writeALargeRun(runs)).isEqualTo(100_000);
+
+            freeDiskBytes.addAndGet(-(16 << 20));
+            assertThatThrownBy(() -> writeALargeRun(runs)).hasRootCauseInstanceOf(ReserveReachedException.class);
+        }
+    }
+
+    private long writeALargeRun(RunStore runs) {
+        RunStore.Output output = runs.create(EMPTY.shape(), work);
+        output.add(rows(0, 100_000, 1));
+        return output.finish().rows();
     }
 
     @Test
