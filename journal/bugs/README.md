@@ -5,11 +5,11 @@ IDs that begin with N, G or M, or look like H2-1, are of later independent tests
 
 ## Open
 ### Lost data, wrong answers and rights
-None of these has a test that is expected to fail, but for I4, D3, K49, K54 and a part of K11.
+None of these has a test that is expected to fail, but for D3, K49, K54 and a part of K11.
 
 | Bugs | State |
 |---|---|
-| K5 for PostgreSQL, K6, K7's unlogged writes, K8, and I4's zero dates and bounds | [Found only after the row has landed](what-no-record-tells.md) |
+| K5 for PostgreSQL, K6, K7's unlogged writes, K8, and I4's bounds | [Found only after the row has landed](what-no-record-tells.md) |
 | K11 | Fixed in part. A view [can still be too large to compare](large-view-went-live-uncompared.md). The planner's conditions without a witness [are only argued](../forcing-conditions.md) to be harmless |
 | K54 | Fixed in part. A view that is much like [one that a colleague has created](fresh-checkout-replaced-an-edit.md) equals an edit of it, so we see no further fix |
 | K2 | A window of about a second stays after a client's own timeout. [No design can close it](../leases-on-requests.md) |
@@ -134,6 +134,7 @@ The promise that the views' time never goes back (P31) now has an exception, for
 ## Fixed
 Each file says what its fix cost, and what it left. The tables above list the remainders.
 
+- [Through MySQL and MariaDB, wrong rows read as `fresh` (X11, X2, X3, X4, R1, X7)](mysql-wrong-and-fresh.md)
 - [`NOT IN` took a failing cast for NULL](not-in-hid-a-failure.md)
 - ["Update, or else insert" lost updates (N-H5)](missed-key-was-forgotten.md)
 - [A `COPY` of minutes took an admitted change past its window (K43)](load-passed-a-long-window.md)

@@ -12,7 +12,7 @@
 | K7 | Writes that were not logged as rows never came | As a statement: stops before the next lands. Unlogged: found by the comparison | `DebeziumMySqlIT.norAfterOneThatIsLoggedAsAStatement`, `aWriteThatIsNotLoggedIsFoundThoughTheServerStaysQuiet` |
 | K8 | The rows of a brief partition stayed | Found by the comparison, if the statistics miss it | `DebeziumOriginIT.aPartitionThatComesAndGoesLeavesNoRow` |
 | I9 | Updates were lost under `PARTIAL_JSON` | Stops before the next lands | `DebeziumMySqlIT.nothingLandsAfterAnUpdateThatOneSessionHasLoggedInPart`, `aServerThatLogsAllUpdatesInPartIsNotFollowed` |
-| I4 | A `FLOAT` was rounded, a zero date became 1970, an array's bounds were lost | A `FLOAT`, and any value in a snapshot, stops before it lands. The others are found by the comparison | `aFloatIsNotRoundedByASnapshot`, `aZeroDateDoesNotPassForADayOf1970`, `oneInASnapshotNeverLands`; `DebeziumOriginIT.anArrayThatBeginsAtZeroIsNotShifted` |
+| I4 | A `FLOAT` was rounded, a zero date became 1970, an array's bounds were lost | A `FLOAT`, [a zero date](mysql-wrong-and-fresh.md), and any value in a snapshot, stops before it lands. An array is found by the comparison | `aFloatIsNotRoundedByASnapshot`, `aZeroDateDoesNotLandAsTheValueThatIsSentForIt`, `oneInASnapshotNeverLands`; `DebeziumOriginIT.anArrayThatBeginsAtZeroIsNotShifted` |
 
-**Open: those that the comparison finds have landed by then.** `DebeziumMySqlIT.norDoesItLandAsOne` is expected to fail. A zero date's record equals that of a true `1970-01-01`, or of a NULL, and an unlogged write has none.
+**Open: those that the comparison finds have landed by then.** An unlogged write has no record.
 To keep them out, each transaction would have to wait for a reading of its rows at the origin, or for an unlogged write of all rows. A row that has changed again by then cannot be checked at all. We did not build that.

@@ -1,11 +1,9 @@
 package dev.shunt.sources;
 
-import static dev.shunt.testing.BrokenPromise.promised;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.SourceStatus.State;
-import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
@@ -26,8 +24,9 @@ import org.junit.jupiter.params.AfterParameterizedClassInvocation;
 import org.junit.jupiter.params.BeforeParameterizedClassInvocation;
 import org.junit.jupiter.params.Parameter;
 import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a real MySQL does and its real connector does not tell. Each case has a table, which begins with the row (1, 1). */
 @ParameterizedClass
@@ -40,7 +39,10 @@ class DebeziumMySqlIT {
             "patched",
             "worded",
             "joined",
+            "triggered",
             "hidden",
+            "last",
+            "reordered",
             "skipped",
             "ordinary",
             "rounded",
@@ -79,7 +81,8 @@ class DebeziumMySqlIT {
         mysql.execute("CREATE DATABASE public");
         String graph = forEachTable("CREATE TABLE %s (id INT PRIMARY KEY, v INT);")
                 + "CREATE TABLE dated (id INT PRIMARY KEY, v INT, due DATE NOT NULL);"
-                + "CREATE TABLE zeroed (id INT PRIMARY KEY, v INT, due DATE NOT NULL);"
+                + "CREATE TABLE nulled (id INT PRIMARY KEY, v INT, due DATE);"
+                + "CREATE TABLE defaulted (id INT PRIMARY KEY, v INT, due DATE NOT NULL DEFAULT '2001-02-03');"
                 + "CREATE TABLE undated (id INT PRIMARY KEY, due DATE); CREATE TABLE keyless (id INT, v INT);"
                 + "CREATE TABLE rejecting (id INT, v INT); CREATE TABLE busy (id INT, v INT);";
         there(
@@ -88,7 +91,7 @@ class DebeziumMySqlIT {
         there("""
                 SET sql_mode = ''; INSERT INTO undated VALUES (1, '0000-00-00'); INSERT INTO keyless VALUES (1, 1);
                 ALTER TABLE keyless MODIFY v BIGINT; ALTER TABLE rejecting MODIFY v BIGINT; INSERT INTO busy VALUES (1, 1);
-                INSERT INTO rejecting VALUES (1, 1); INSERT INTO zeroed VALUES (1, 1, '2020-01-01');
+                INSERT INTO rejecting VALUES (1, 1); INSERT INTO nulled (id, v) VALUES (1, 1); INSERT INTO defaulted (id, v) VALUES (1, 1);
                 CREATE TABLE typed (bytes BINARY(2), name VARCHAR(9) CHARSET latin1, at TIMESTAMP(3), n INT(5) ZEROFILL,
                     price DECIMAL(9, 3), size ENUM('s', 'l'), opens TIME(2), born YEAR, ratio DOUBLE, doc JSON, flag BIT(1), share FLOAT,
                     PRIMARY KEY (size, bytes, name, at));
@@ -163,6 +166,16 @@ class DebeziumMySqlIT {
     }
 
     @Test
+    void norAfterOneThatReachesTheTableThroughATrigger() {
+        there(
+                "CREATE TABLE arrivals (n INT); CREATE TRIGGER book AFTER INSERT ON arrivals FOR EACH ROW UPDATE triggered SET v = 2");
+        follow("triggered");
+        there("SET binlog_format = STATEMENT; INSERT INTO arrivals VALUES (1)");
+        there("INSERT INTO triggered VALUES (3, 3)");
+        stopsUnchanged("triggered", "logged as a statement");
+    }
+
+    @Test
     void aLoginMustSeeEveryFollowedColumn() {
         there("""
                 CREATE USER narrow IDENTIFIED BY 'sesame'; GRANT REPLICATION CLIENT, REPLICATION SLAVE ON *.* TO narrow;
@@ -176,16 +189,41 @@ class DebeziumMySqlIT {
     @Test
     void norAfterATransactionThatTheConnectorHasSkipped() {
         follow("skipped");
-        connect.stop(connector);
-        there("INSERT INTO skipped VALUES (2, 2)");
-        List<String> end = mysql.query("SHOW BINARY LOG STATUS").getFirst();
-        connect.replaceOffset(
-                connector,
-                "\"file\":\"%s\",\"pos\":%s".formatted(end.get(0), end.get(1))
-                        + (hasGtids ? ",\"gtids\":\"%s\"".formatted(end.get(4)) : ""));
+        skip("INSERT INTO skipped VALUES (2, 2)");
         there("INSERT INTO skipped VALUES (3, 3)");
         connect.resume(connector);
         stopsUnchanged("skipped", "never sent");
+    }
+
+    @Test
+    void heartbeatsDoNotKeepATableFreshThatLacksTheLastTransaction() {
+        follow("last");
+        skip("INSERT INTO last VALUES (2, 2)");
+        connect.resume(connector);
+        eventually(() -> {
+            // It is no transaction, but the connector answers it with a heartbeat.
+            mysql.execute("FLUSH BINARY LOGS");
+            assertThat(rig.status("last").staleness()).contains("source retrying");
+        });
+        assertThat(rig.status("last").detail()).contains("a row differs");
+
+        there("INSERT INTO last VALUES (3, 3)");
+        stopsUnchanged("last", "never sent");
+    }
+
+    @Test
+    void gtidsMustBeCommittedInTheirOrder() {
+        mysql.execute("SET GLOBAL replica_preserve_commit_order = OFF");
+        try {
+            declare("reordered");
+            if (hasGtids) {
+                rig.await("reordered", State.STOPPED, "set replica_preserve_commit_order = 'ON'");
+            } else {
+                rig.awaitRows("TABLE reordered", "1 1");
+            }
+        } finally {
+            mysql.execute("SET GLOBAL replica_preserve_commit_order = ON");
+        }
     }
 
     @Test
@@ -207,24 +245,20 @@ class DebeziumMySqlIT {
         rig.awaitRows("TABLE rounded");
     }
 
-    @Test
-    void aZeroDateDoesNotPassForADayOf1970() {
-        follow("dated");
-        there("SET sql_mode = ''; INSERT INTO dated VALUES (2, 2, '0000-00-00')");
-        rig.await("dated", State.STOPPED, "row (2) of dated has other values");
-    }
+    @ParameterizedTest
+    @CsvSource(quoteCharacter = '"', textBlock = """
+            dated,     '1970-01-01', '0000-00-00'
+            nulled,    NULL,         '2020-00-15'
+            defaulted, DEFAULT,      '0000-00-00'
+            """)
+    void aZeroDateDoesNotLandAsTheValueThatIsSentForIt(String table, String sent, String zero) {
+        follow(table);
+        there("INSERT INTO %s VALUES (2, 2, %s)".formatted(table, sent));
+        rig.awaitRows("SELECT id FROM %s ORDER BY id".formatted(table), "1", "2");
 
-    @Test
-    @ExpectedToFail(
-            value = "Its record is that of a true 1970-01-01, so only the comparison finds it, once it has landed",
-            withExceptions = BrokenPromise.class)
-    void norDoesItLandAsOne() {
-        follow("zeroed");
-        there("SET sql_mode = ''; INSERT INTO zeroed VALUES (2, 2, '0000-00-00')");
-        rig.await("zeroed", State.STOPPED, "row (2) of zeroed");
-
-        List<List<String>> landed = rig.query("SELECT * FROM zeroed WHERE id = 2");
-        promised(() -> assertThat(landed).isEmpty());
+        there("SET sql_mode = ''; INSERT INTO %s VALUES (3, 3, %s)".formatted(table, zero));
+        rig.await(table, State.STOPPED, "row (3) of %s has other values".formatted(table));
+        assertThat(rig.query("SELECT * FROM %s WHERE id = 3".formatted(table))).isEmpty();
     }
 
     @Test
@@ -288,7 +322,7 @@ class DebeziumMySqlIT {
     void ordinaryWorkStopsNothing() {
         follow("ordinary");
         there("""
-                ALTER TABLE ordinary ADD w INT; CREATE TABLE other (id INT PRIMARY KEY); FLUSH BINARY LOGS;
+                ALTER TABLE ordinary ADD `primary` INT; CREATE TABLE other (id INT PRIMARY KEY); FLUSH BINARY LOGS;
                 TRUNCATE ordinary; INSERT INTO ordinary VALUES (1, 0, 0);
                 BEGIN; INSERT INTO other VALUES (0); SAVEPOINT s; DELETE FROM ordinary; ROLLBACK TO s; COMMIT;
                 XA START 'c'; INSERT INTO ordinary VALUES (2, 0, 0); XA END 'c'; XA COMMIT 'c' ONE PHASE;
@@ -301,6 +335,17 @@ class DebeziumMySqlIT {
 
         there("SET sql_log_bin = 0; DELETE FROM ordinary WHERE id = 2");
         rig.await("ordinary", State.STOPPED, "row (2) of ordinary is not at the origin");
+    }
+
+    /** It leaves the connector stopped. */
+    private void skip(String statement) {
+        connect.stop(connector);
+        there(statement);
+        List<String> end = mysql.query("SHOW BINARY LOG STATUS").getFirst();
+        connect.replaceOffset(
+                connector,
+                "\"file\":\"%s\",\"pos\":%s".formatted(end.get(0), end.get(1))
+                        + (hasGtids ? ",\"gtids\":\"%s\"".formatted(end.get(4)) : ""));
     }
 
     private static void stopsUnchanged(String table, String why) {

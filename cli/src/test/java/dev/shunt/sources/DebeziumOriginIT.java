@@ -36,7 +36,7 @@ class DebeziumOriginIT {
         connect = new KafkaConnect(broker, folder.resolve("connect"));
         rig = new SourceRig(LocalCluster.start(folder, 1));
         rig.cluster.apply("""
-                CREATE TABLE blind (id INT PRIMARY KEY);
+                CREATE TABLE blind (id INT PRIMARY KEY); CREATE TABLE disputed (id INT PRIMARY KEY, v INT[]);
                 CREATE TABLE skipped (id INT PRIMARY KEY); CREATE TABLE misfiled (id INT PRIMARY KEY, v INT);
                 CREATE TABLE parted (id INT PRIMARY KEY); CREATE TABLE bounded (id INT PRIMARY KEY, v INT[]);
                 CREATE TABLE lengthy (id INT PRIMARY KEY, v INT[], j JSONB);""");
@@ -117,6 +117,20 @@ class DebeziumOriginIT {
         origin.execute("INSERT INTO bounded VALUES (2, '[0:1]={5,6}')");
 
         rig.await(name, State.STOPPED, "change that value there");
+    }
+
+    @Test
+    void aDifferenceEndsFreshnessBeforeTheStreamHasProvedIt() {
+        // The comparison is told of an end of the log that no heartbeat reaches.
+        origin.execute("""
+                CREATE FUNCTION public.pg_current_wal_insert_lsn() RETURNS pg_lsn RETURN pg_catalog.pg_current_wal_insert_lsn() + 1e15;
+                ALTER ROLE %s IN DATABASE %s SET search_path = public, pg_catalog""".formatted(origin.login().get("user"), origin.value("SELECT current_database()")));
+        capture("disputed", "(id INT PRIMARY KEY, v INT[])", Map.of());
+        follow(connect.addressOf(name));
+
+        origin.execute("INSERT INTO disputed VALUES (2, '[0:1]={5,6}')");
+
+        rig.await(name, State.RETRYING, "a row differs");
     }
 
     @Test

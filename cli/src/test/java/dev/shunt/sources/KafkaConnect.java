@@ -104,7 +104,11 @@ final class KafkaConnect implements AutoCloseable {
     void connect(String name, MySql origin) {
         var all = new HashMap<>(FAITHFUL);
         all.keySet().removeAll(List.of("heartbeat.action.query", "snapshot.locking.mode"));
-        all.put("connector.class", "io.debezium.connector.mysql.MySqlConnector");
+        all.put(
+                "connector.class",
+                origin.kind == MySql.Kind.MARIADB
+                        ? "io.debezium.connector.mariadb.MariaDbConnector"
+                        : "io.debezium.connector.mysql.MySqlConnector");
         all.put("database.hostname", "127.0.0.1");
         all.put("database.port", Integer.toString(origin.port()));
         all.put("database.user", "root");

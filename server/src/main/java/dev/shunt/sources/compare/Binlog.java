@@ -33,6 +33,11 @@ public final class Binlog implements AutoCloseable {
         return end().server();
     }
 
+    /** For other queries of the same thread. */
+    OriginServer connection() {
+        return server;
+    }
+
     private LogEnd.InBinlog end() {
         return endOfLog().binlog().orElseThrow();
     }

@@ -14,7 +14,11 @@ public final class Comparison implements AutoCloseable {
     private static final Duration BETWEEN_ROUNDS = Duration.ofSeconds(2);
     private static final Duration POLL = Duration.ofMillis(500);
     private static final int UNFINISHED_ROUNDS_WORTH_TELLING = 3;
-    private static final int POLLS_WORTH_TELLING = 20;
+    /** MySQL's connector may send a heartbeat just ahead of the change that a query has seen. */
+    private static final Duration HEARTBEATS_LEAD = Duration.ofSeconds(1);
+
+    /** A difference was seen at that time, when the origin's log had this end. */
+    private record Awaited(LogEnd end, long seenMillis) {}
 
     private final OriginTables tables;
     private final Supplier<StreamProgress> progress;
@@ -25,6 +29,8 @@ public final class Comparison implements AutoCloseable {
     private volatile String obstacle = "";
     private volatile String unfinished = "";
     private volatile boolean hasComparedAll;
+    private volatile Optional<Awaited> awaited = Optional.empty();
+    private volatile boolean isConfirming;
 
     /** @param restPerWork it rests so many times as long as it has worked */
     public Comparison(String source, OriginTables tables, Supplier<StreamProgress> progress, int restPerWork) {
@@ -40,6 +46,14 @@ public final class Comparison implements AutoCloseable {
             throw end.get();
         }
         return obstacle.isEmpty() ? unfinished : obstacle;
+    }
+
+    /** Whether it has seen a difference that lag does not explain, if the rows here are said to be current as of this time. */
+    public boolean disputes(long currentAtMillis) {
+        return isConfirming
+                || awaited.filter(seen -> seen.seenMillis + HEARTBEATS_LEAD.toMillis() < currentAtMillis
+                                && !progress.get().hasReached(seen.end))
+                        .isPresent();
     }
 
     /** Whether each table has been found equal. */
@@ -64,6 +78,7 @@ public final class Comparison implements AutoCloseable {
                 boolean areAllEqual = tables.areAtTheirBeginnings();
                 for (OriginTables.Table table : order) {
                     boolean isEqual = compare(table, waits);
+                    isConfirming = false;
                     unfinishedRounds.merge(
                             table.rows().target().name(), isEqual ? 0 : 1, (before, _) -> isEqual ? 0 : before + 1);
                     areAllEqual &= isEqual;
@@ -106,7 +121,6 @@ public final class Comparison implements AutoCloseable {
         private final OriginServer server;
         private long workingSince = System.nanoTime();
         private long settingsCheckedAt = System.nanoTime();
-        private int polls;
 
         Throttle(OriginServer server) {
             this.server = server;
@@ -114,7 +128,6 @@ public final class Comparison implements AutoCloseable {
 
         @Override
         public void rest() throws InterruptedException {
-            polls = 0;
             obstacle = "";
             pause(Duration.ofNanos(restPerWork * (System.nanoTime() - workingSince)));
         }
@@ -122,9 +135,16 @@ public final class Comparison implements AutoCloseable {
         @Override
         public void awaitMore() throws InterruptedException {
             pause(POLL);
-            if (++polls == POLLS_WORTH_TELLING) {
-                obstacle = "; a row differs from the origin's, and waits for the connector's next transaction";
-            }
+        }
+
+        @Override
+        public void noteAwaited(LogEnd end) {
+            awaited = Optional.of(new Awaited(end, System.currentTimeMillis()));
+        }
+
+        @Override
+        public void noteConfirming(boolean isNow) {
+            isConfirming = isNow;
         }
 
         @Override

@@ -42,6 +42,7 @@ final class KeylessRound {
         } else if (waits.isOriginBehind()) {
             return new Verdict.OriginBehind();
         }
+        waits.pace().noteConfirming(true);
         return difference(origin.sights()).<Verdict>map(Verdict.Different::new).orElseGet(Verdict.Equal::new);
     }
 

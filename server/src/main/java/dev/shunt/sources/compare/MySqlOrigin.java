@@ -16,6 +16,7 @@ import java.util.Optional;
 import java.util.Properties;
 import java.util.Set;
 import java.util.StringJoiner;
+import java.util.TreeMap;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -26,9 +27,17 @@ final class MySqlOrigin extends OriginServer {
     static final Set<Integer> PASSING_ERRORS = Set.of(1040, 1203, 1226, 1317, 1927, 1969, 3024, 4031);
 
     private static final int SYNTAX_ERROR = 1064;
-    /** Under {@code PARTIAL_JSON} all updates, of any table, are logged as events that Debezium passes over. */
-    private static final Map<String, String> NEEDED =
-            Map.of("binlog_format", "ROW", "binlog_row_image", "FULL", "binlog_row_value_options", "");
+    /**
+     * Debezium passes over all updates under {@code PARTIAL_JSON}, and over the events that MariaDB compresses. A GTID that a replica
+     * commits after a higher one would be taken for a repeat.
+     */
+    private static final Map<String, String> NEEDED = Map.of(
+            "binlog_format", "ROW",
+            "binlog_row_image", "FULL",
+            "binlog_row_value_options", "",
+            "log_bin_compress", "OFF",
+            "replica_preserve_commit_order", "ON",
+            "slave_preserve_commit_order", "ON");
 
     private static final Pattern PLAIN_LABELS = Pattern.compile("(?:'[^'?\\\\]*+',?)++\\)");
 
@@ -96,12 +105,18 @@ final class MySqlOrigin extends OriginServer {
 
     @Override
     Optional<String> lossySetting() throws SQLException {
-        return query("SHOW GLOBAL VARIABLES LIKE 'binlog%'").stream()
-                .filter(setting -> !NEEDED.getOrDefault(setting[0], setting[1]).equals(setting[1]))
+        var settings = new TreeMap<String, String>();
+        query("SHOW GLOBAL VARIABLES WHERE variable_name REGEXP '^(binlog|log_bin|gtid_mode|replica_p|slave_p)'")
+                .forEach(setting -> settings.put(setting[0], setting[1]));
+        String workers = settings.getOrDefault("replica_parallel_workers", settings.get("slave_parallel_workers"));
+        if ("OFF".equals(settings.get("gtid_mode")) || "0".equals(workers) || "1".equals(workers)) {
+            settings.keySet().removeIf(name -> name.endsWith("_preserve_commit_order"));
+        }
+        return settings.keySet().stream()
+                .filter(name -> NEEDED.containsKey(name) && !NEEDED.get(name).equals(settings.get(name)))
                 .findFirst()
-                .map(setting ->
-                        "the origin has %1$s = '%2$s', with which the connector loses changes; set %1$s = '%3$s' there"
-                                .formatted(setting[0], setting[1], NEEDED.get(setting[0])));
+                .map(name -> "the origin has %1$s = '%2$s', with which changes are lost; set %1$s = '%3$s' there"
+                        .formatted(name, settings.get(name), NEEDED.get(name)));
     }
 
     @Override

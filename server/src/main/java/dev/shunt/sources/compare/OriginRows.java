@@ -31,6 +31,7 @@ final class OriginRows {
     static final ByteBuffer UNREADABLE = ByteBuffer.allocate(1);
 
     private static final int KEYS_IN_A_QUERY = 50;
+    private static final OriginServer.Condition ALL = new OriginServer.Condition("true", List.of());
 
     private final OriginServer server;
     private final Target target;
@@ -124,9 +125,7 @@ final class OriginRows {
 
     /** Gives up to so many more rows, in the order of the origin's key. False once there are no more. */
     boolean nextRange(int rows, Consumer<Row> taker) throws SQLException {
-        OriginServer.Condition from = last.isEmpty()
-                ? new OriginServer.Condition("true", List.of())
-                : server.after(quotedKey, keyParameters, last);
+        OriginServer.Condition from = last.isEmpty() ? ALL : server.after(quotedKey, keyParameters, last);
         var count = new AtomicInteger();
         server.query(
                 select + " WHERE " + from.sql() + " ORDER BY " + String.join(", ", quotedKey) + " LIMIT " + rows,
@@ -146,27 +145,51 @@ final class OriginRows {
 
     /** By their keys, the rows that have the keys of these. There may be others too, as a collation may take 'a' for 'A'. */
     Map<ByteBuffer, Row> find(List<Row> like, Sight sight) throws SQLException {
-        String hasKey = IntStream.range(0, quotedKey.size())
-                .mapToObj(at -> quotedKey.get(at) + " = " + keyParameters.get(at))
-                .collect(Collectors.joining(" AND "));
         var found = new HashMap<ByteBuffer, Row>();
         for (List<Row> some :
                 like.stream().gather(Gatherers.windowFixed(KEYS_IN_A_QUERY)).toList()) {
+            OriginServer.Condition keys =
+                    hasKeyOf(some.stream().map(Row::keyRow).toList());
             server.query(
                     sight,
-                    select + " WHERE " + String.join(" OR ", Collections.nCopies(some.size(), hasKey)),
-                    some.stream()
-                            .flatMap(row ->
-                                    followed.stream().limit(quotedKey.size()).map(column -> textOf(row, column)))
-                            .toList(),
+                    select + " WHERE " + keys.sql(),
+                    keys.parameters(),
                     texts -> parse(texts, this::detailedRowOf).ifPresent(row -> found.putIfAbsent(row.key(), row)));
         }
         return found;
     }
 
+    /**
+     * The key of some row that meets a condition, committed or not, as the server prints it.
+     *
+     * @param among the keys to look at, or none for the whole table
+     */
+    Optional<List<String>> keyOfAny(String condition, List<List<Object>> among) throws SQLException {
+        OriginServer.Condition keys = among.isEmpty() || quotedKey.isEmpty() ? ALL : hasKeyOf(among);
+        var found = new ArrayList<List<String>>();
+        server.query(
+                Sight.UNCOMMITTED,
+                select + " WHERE (" + keys.sql() + ") AND (" + condition + ") LIMIT 1",
+                keys.parameters(),
+                texts -> found.add(Arrays.asList(Arrays.copyOf(texts, quotedKey.size()))));
+        return found.stream().findFirst();
+    }
+
+    private OriginServer.Condition hasKeyOf(List<List<Object>> keyRows) {
+        String hasKey = IntStream.range(0, quotedKey.size())
+                .mapToObj(at -> quotedKey.get(at) + " = " + keyParameters.get(at))
+                .collect(Collectors.joining(" AND "));
+        return new OriginServer.Condition(
+                String.join(" OR ", Collections.nCopies(keyRows.size(), hasKey)),
+                keyRows.stream()
+                        .flatMap(
+                                row -> followed.stream().limit(quotedKey.size()).map(column -> textOf(row, column)))
+                        .toList());
+    }
+
     /** The padding of a CHAR is not the origin's. */
-    private String textOf(Row row, int keyColumn) {
-        String text = ValueText.format(row.keyRow().get(keyColumn));
+    private String textOf(List<Object> keyRow, int keyColumn) {
+        String text = ValueText.format(keyRow.get(keyColumn));
         return kindOf(keyColumn) == Type.Kind.CHAR ? text.replaceFirst(" +$", "") : text;
     }
 

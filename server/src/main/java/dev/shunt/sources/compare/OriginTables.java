@@ -259,7 +259,7 @@ public final class OriginTables {
         return find(connector, table.topic, target.definition(), target.matcher(), server);
     }
 
-    private static Optional<ComparedColumns> find(
+    static Optional<ComparedColumns> find(
             Connector connector, String topic, TableDefinition table, ColumnMatcher matcher, OriginServer server)
             throws SQLException {
         return Optional.of(columnsOf(connector, topic, server))

@@ -120,6 +120,7 @@ final class Round {
                 if (waits.isOriginBehind()) {
                     return new Verdict.OriginBehind();
                 }
+                waits.pace().noteConfirming(true);
                 // A change may have been sent before the origin's queries could see it. It has landed by now.
                 List<Difference> proved = List.of(likely);
                 for (Sight sight : origin.sights()) {
@@ -129,6 +130,7 @@ final class Round {
                 if (!proved.isEmpty()) {
                     return new Verdict.Different(describe(proved.getFirst()));
                 }
+                waits.pace().noteConfirming(false);
             }
             return new Verdict.Equal();
         } finally {

@@ -11,6 +11,7 @@ record Waits(OriginServer server, Pace pace) {
     /** Until the rows here have all that queries of the origin have seen. */
     void awaitStream() throws SQLException, InterruptedException {
         LogEnd end = server.endOfLog();
+        pace.noteAwaited(end);
         pace.rest();
         while (!pace.progress().hasReached(end)) {
             pace.awaitMore();

@@ -18,6 +18,8 @@ final class BinlogTransaction {
     private static final Pattern GTID = Pattern.compile("[\\p{XDigit}-]{36}:[\\w:]+|(?<=GTID )\\d+-\\d+-\\d+");
     private static final Pattern TABLE = Pattern.compile("table_id: (\\d+)(?: \\((.*)\\))?.*", Pattern.DOTALL);
     private static final Pattern STATEMENT = Pattern.compile("(?:use [`\"]?(.*?)[`\"]?; )?(.*)", Pattern.DOTALL);
+    private static final String COMPRESSED = "_compressed";
+    private static final String WAS_COMPRESSED = "a change was logged under log_bin_compress";
     private static final String PREPARE = "XA PREPARE ";
 
     final BinlogPlace start;
@@ -26,8 +28,8 @@ final class BinlogTransaction {
     /** Those that it changes in a way that Debezium passes over, each with a description. */
     final Map<String, String> unreadable = new TreeMap<>();
 
-    /** Those that a write which was logged as a statement may have changed. */
-    final Set<String> joined = new TreeSet<>();
+    /** Those that it may have changed otherwise than its rows say, each with the reason. */
+    final Map<String, String> doubted = new TreeMap<>();
 
     private final String prefix;
     private final Collection<String> topics;
@@ -57,8 +59,8 @@ final class BinlogTransaction {
             gtid = GTID.matcher(info).results().map(MatchResult::group).findFirst();
         } else if (event.type().equals("XA_prepare") && info.startsWith(PREPARE)) {
             preparedAs = Optional.of(info.substring(PREPARE.length()));
-        } else if (event.type().matches("Query|Execute_load_query")) {
-            addStatement(info);
+        } else if (event.type().matches("Query(_compressed)?|Execute_load_query")) {
+            addStatement(info, event.type().contains(COMPRESSED));
         } else if (TABLE.matcher(info) instanceof Matcher table && table.matches()) {
             addRows(event.type(), table);
         }
@@ -70,12 +72,14 @@ final class BinlogTransaction {
             topicsById.put(table.group(1), Ends.topicOf(prefix, table.group(2)));
         } else if (topics.contains(topic) && type.equals("Update_rows_partial")) {
             unreadable.put(topic, "an update was logged under binlog_row_value_options = PARTIAL_JSON");
+        } else if (topics.contains(topic) && type.contains(COMPRESSED)) {
+            unreadable.put(topic, WAS_COMPRESSED);
         } else if (topics.contains(topic)) {
             written.add(topic);
         }
     }
 
-    private void addStatement(String info) {
+    private void addStatement(String info, boolean isCompressed) {
         if (info.equals("BEGIN") || !(STATEMENT.matcher(info) instanceof Matcher parts && parts.matches())) {
             return;
         }
@@ -83,20 +87,27 @@ final class BinlogTransaction {
         String current = Optional.ofNullable(parts.group(1)).orElse("");
         for (String topic : topics) {
             String name = topic.substring(prefix.length() + 1);
-            redefinesATable |= statement.redefines(name, current);
-            if (statement.truncates(name, current)) {
+            boolean redefines = statement.redefines(name, current);
+            boolean truncates = statement.truncates(name, current);
+            redefinesATable |= redefines;
+            if (isCompressed && (redefines || truncates)) {
+                unreadable.put(topic, WAS_COMPRESSED);
+            } else if (truncates) {
                 written.add(topic);
                 isUncounted = true;
-            } else if (statement.writesTo(name, current)) {
-                unreadable.put(topic, "a write was logged as a statement, under another binlog_format than ROW");
-            } else if (statement.mayWriteTo(name, current)) {
-                joined.add(topic);
             }
+        }
+        if (statement.rollsBack()) {
+            written.forEach(topic -> doubted.put(topic, "rows were logged and then rolled back"));
+        } else if (statement.mayWrite()) {
+            // A trigger, a view or a function can lead it to any table.
+            topics.forEach(topic ->
+                    doubted.put(topic, "a write was logged as a statement, under another binlog_format than ROW"));
         }
     }
 
     boolean concernsTheSource() {
-        return !written.isEmpty() || !unreadable.isEmpty() || !joined.isEmpty() || redefinesATable;
+        return !written.isEmpty() || !unreadable.isEmpty() || !doubted.isEmpty() || redefinesATable;
     }
 
     boolean endsBefore(BinlogPlace place) {

@@ -13,7 +13,7 @@ import java.util.TreeMap;
 
 /**
  * Holds the changes that MySQL's connector has sent against the server's binary log, before they land. The log shows what no record
- * does: a prepared transaction that is rolled back, a write that Debezium cannot read or has skipped, and DDL that is still on its way.
+ * does: rows that are rolled back, a write that Debezium cannot read or has skipped, and DDL that is still on its way.
  *
  * <p>Each record names its place in the log. If the server lacks that place, as after a purge or a failover, the change lands unchecked,
  * and the watch begins again at a later one.
@@ -174,9 +174,8 @@ final class BinlogWatch implements AutoCloseable {
     private Optional<String> judge(BinlogTransaction transaction, BinlogCursor at) {
         transaction.unreadable.forEach((topic, how) ->
                 lose(topic, "%s, at %s, and Debezium passes over that".formatted(how, transaction.start)));
-        transaction.joined.forEach(topic -> tables.get(topic)
-                .doubt(new Doubt.OfTheStream(
-                        "a write that names its table was logged as a statement, at " + transaction.start, false)));
+        transaction.doubted.forEach((topic, why) ->
+                tables.get(topic).doubt(new Doubt.OfTheStream(why + ", at " + transaction.start, false)));
         dueDdl = Optional.of(transaction.start).filter(_ -> transaction.redefinesATable());
         if (awaitsDdl()) {
             return Optional.of("it waits for the origin's DDL at %s, in %s".formatted(transaction.start, prefix));

@@ -109,7 +109,7 @@ final class Committer {
         }
         Offsets offsets = offsetsAt(whole.get());
         if (!offsets.equals(committed) || sink.hasPending() || sink.isTimeDue()) {
-            tables.forEach(OriginTable::checkCreations);
+            tables.forEach(OriginTable::checkWritten);
             intake.requireSameTopics();
             sink.commit(offsets);
             committed = offsets;

@@ -3,6 +3,7 @@ package dev.shunt.sources.kafka;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.sources.compare.ZeroDates;
 import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.TableFacts;
 import dev.shunt.sources.sink.Target;
@@ -12,7 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Pattern;
 
-/** Knows what Debezium's PostgreSQL connector sends in place of a value that it cannot convert, or did under settings that it once had. */
+/** Knows what Debezium sends in place of a value that it cannot convert, or did under settings that it once had. */
 record LostValues(SourceSpec.Kafka spec) {
     private static final Set<String> PRECISE =
             Set.of("org.apache.kafka.connect.data.Decimal", "io.debezium.data.VariableScaleDecimal");
@@ -54,6 +55,21 @@ record LostValues(SourceSpec.Kafka spec) {
             return Optional.of("its months and days have become microseconds; set interval.handling.mode=string");
         }
         return Optional.empty();
+    }
+
+    /** For a zero date, MySQL's connector sends NULL, the column's default or the beginning of 1970, and 1900 for the year 0000. */
+    static ZeroDates.Sent judgeDate(Document field) {
+        JsonNode value = field.payload();
+        if (value.isNull() || value.isMissingNode()) {
+            return ZeroDates.Sent.NULL;
+        }
+        String text = value.asText();
+        return text.equals("0")
+                        || text.equals("1900")
+                        || text.startsWith("1970-01-01")
+                        || value.equals(field.schema().path("default"))
+                ? ZeroDates.Sent.STAND_IN
+                : ZeroDates.Sent.SURE;
     }
 
     private static boolean mayBeAnArray(JsonNode element) {

@@ -20,7 +20,8 @@ final class MySqlDdl {
 
     private static final String TABLE = "\\S+(?: \\. \\S+)?";
     private static final String COLUMN =
-            "(?: COLUMN)?+(?: IF(?: NOT)? EXISTS)?+ (?!(?:PARTITION|PRIMARY|SYSTEM|PERIOD) )([^ (]+)";
+            "(?: COLUMN)?+(?: IF(?: NOT)? EXISTS)?+ (?!(?:PARTITION|PRIMARY|SYSTEM|PERIOD|\\() )(\\S+)";
+    private static final String ALTER_TABLE = "ALTER(?: ONLINE)? TABLE(?: IF EXISTS)?+";
 
     private static final Pattern CASCADE = Pattern.compile("\\bON (DELETE|UPDATE) (CASCADE|SET NULL|SET DEFAULT)\\b");
     private static final Pattern DROPS_DATABASE = Pattern.compile("(DROP|CREATE OR REPLACE) (DATABASE|SCHEMA) .*");
@@ -29,17 +30,21 @@ final class MySqlDdl {
     private static final Pattern MOVED_TABLE =
             Pattern.compile(" (?:TABLES?(?: IF EXISTS)?|TO|,) (?:(\\S+) \\. )?(\\S+)");
     private static final Pattern HARMLESS = Pattern.compile(
-            "(CREATE( UNIQUE| FULLTEXT| SPATIAL)? INDEX|DROP INDEX(?! `PRIMARY )|CREATE TABLE IF NOT EXISTS) .*");
-    private static final Pattern ALTER = Pattern.compile("ALTER(?: ONLINE)? TABLE " + TABLE + " (.*)");
+            "(CREATE( UNIQUE| FULLTEXT| SPATIAL)? INDEX|DROP INDEX(?!( IF EXISTS)? `PRIMARY )|CREATE TABLE IF NOT EXISTS) .*");
+    private static final Pattern ALTER =
+            Pattern.compile(ALTER_TABLE + " " + TABLE + "(?: NOWAIT| WAIT \\d+(?: \\. \\d+)?)?+ (.*)");
 
-    private static final Pattern HARMLESS_CLAUSE = Pattern.compile(
-            "((ADD|DROP|ALTER|RENAME) (INDEX|KEY|UNIQUE|FULLTEXT|SPATIAL|FOREIGN|CONSTRAINT|CHECK)(?!.*PRIMARY\\b) .*"
+    private static final Pattern OF_THE_PRIMARY_KEY =
+            Pattern.compile(".* PRIMARY KEY\\b.*|DROP (INDEX|KEY|CONSTRAINT)( IF EXISTS)? `?PRIMARY");
+
+    private static final Pattern HARMLESS_CLAUSE =
+            Pattern.compile("((ADD|DROP|ALTER|RENAME) (INDEX|KEY|UNIQUE|FULLTEXT|SPATIAL|FOREIGN|CONSTRAINT|CHECK) .*"
                     + "|ALTER( COLUMN)? \\S+ (SET|DROP) DEFAULT\\b.*|(ALGORITHM|LOCK|COMMENT|AUTO_INCREMENT|ROW_FORMAT)( =)? \\S+"
                     + "|ENGINE( =)? INNODB|FORCE|(EN|DIS)ABLE KEYS)");
     private static final Pattern ADD = Pattern.compile("ADD" + COLUMN + " (.*)");
     private static final Pattern ADD_LIST = Pattern.compile("ADD(?: COLUMN)?(?: IF NOT EXISTS)? \\( (.*) \\)");
-    private static final Pattern GIVES_VALUES = Pattern.compile(
-            "(?<!`)\\b(DEFAULT(?! NULL)|NOT NULL|AS|AUTO_INCREMENT|SERIAL|KEY|TIMESTAMP(?!.* NULL))\\b");
+    private static final Pattern GIVES_VALUES =
+            Pattern.compile("(?<!\\S)(DEFAULT(?! NULL)|NOT NULL|AS|AUTO_INCREMENT|SERIAL|KEY|TIMESTAMP(?!.* NULL))\\b");
     private static final Pattern DROP_OR_MODIFY = Pattern.compile("(?:DROP|MODIFY)" + COLUMN + ".*");
     private static final Pattern CHANGE = Pattern.compile("CHANGE" + COLUMN + " (\\S+) .*");
     private static final Pattern RENAME = Pattern.compile("RENAME COLUMN (\\S+) TO (\\S+)");
@@ -48,17 +53,16 @@ final class MySqlDdl {
     private static final Pattern GENERATED = Pattern.compile("(\\S+) .* AS \\( .*");
 
     private static final String NAMED = " (?:(\\S+) \\. )?(\\S+)";
-    private static final Pattern ALTERED_TABLE = Pattern.compile("^ALTER(?: ONLINE)? TABLE" + NAMED);
+    private static final Pattern ALTERED_TABLE = Pattern.compile("^" + ALTER_TABLE + NAMED);
     private static final Pattern TRUNCATED_TABLE = Pattern.compile("^TRUNCATE(?: TABLE\\b)?+" + NAMED);
-    private static final Pattern JOINING_WRITE = Pattern.compile("(WITH .* )?(UPDATE|DELETE) .*");
-    private static final Pattern JOINED_TABLE =
-            Pattern.compile("(?:UPDATE|LOW_PRIORITY|IGNORE|FROM|USING|JOIN|,|\\()(?=" + NAMED + ")");
-    private static final List<Pattern> WRITTEN_TABLE = Stream.of(
-                    "^(?:INSERT|REPLACE)%s(?: INTO)?+%s",
-                    "^UPDATE%s%s(?: AS)?(?: \\S+)? SET ", "^DELETE%s FROM%s", "^LOAD DATA .*?%s INTO TABLE%s")
-            .map(form -> Pattern.compile(
-                    form.formatted("(?: (?:LOW_PRIORITY|HIGH_PRIORITY|DELAYED|QUICK|IGNORE)\\b)*+", NAMED)))
-            .toList();
+
+    /** Amazon's RDS logs its own bookkeeping as statements, every few minutes. */
+    private static final Pattern NO_WRITE = Pattern.compile(
+            "|(BEGIN|COMMIT|ROLLBACK|SAVEPOINT|RELEASE|XA|CREATE|ALTER|DROP|RENAME|TRUNCATE|GRANT|REVOKE|FLUSH|ANALYZE"
+                    + "|OPTIMIZE|REPAIR|SET PASSWORD|SET DEFAULT ROLE)\\b.*|(INSERT INTO|DELETE FROM) MYSQL \\. RDS_.*");
+
+    private static final Pattern CREATE_FROM_A_QUERY =
+            Pattern.compile("CREATE( OR REPLACE)?( TEMPORARY)? TABLE .* SELECT .*");
 
     /** In capitals, with a space between tokens. A quoted name has a backtick before it, and NUL for each space. */
     private final String text;
@@ -128,14 +132,15 @@ final class MySqlDdl {
                 || (text.matches("(RENAME|DROP) TABLES? .*") && names(MOVED_TABLE, table, current));
     }
 
-    /** Whether it is no DDL, but surely a write to this table. The parameters are as for {@link #redefines}. */
-    boolean writesTo(String table, String current) {
-        return WRITTEN_TABLE.stream().anyMatch(form -> names(form, table, current));
+    /** Whether it may insert, update or delete rows, of any table. */
+    boolean mayWrite() {
+        return !NO_WRITE.matcher(text).matches()
+                || CREATE_FROM_A_QUERY.matcher(text).matches();
     }
 
-    /** Whether it is an update or a deletion that names this table, perhaps only to read it. */
-    boolean mayWriteTo(String table, String current) {
-        return JOINING_WRITE.matcher(text).matches() && names(JOINED_TABLE, table, current);
+    /** All of its transaction, or to a savepoint. */
+    boolean rollsBack() {
+        return text.startsWith("ROLLBACK");
     }
 
     boolean truncates(String table, String current) {
@@ -182,10 +187,10 @@ final class MySqlDdl {
     }
 
     private static boolean follow(String clause, Set<String> altered, Set<String> renamed) {
-        if (HARMLESS_CLAUSE.matcher(clause).matches()) {
-            return true;
-        } else if (clause.matches(".*\\bPRIMARY\\b.*")) {
+        if (OF_THE_PRIMARY_KEY.matcher(clause).matches()) {
             return false;
+        } else if (HARMLESS_CLAUSE.matcher(clause).matches()) {
+            return true;
         } else if (ADD.matcher(clause) instanceof Matcher add && add.matches()) {
             if (GIVES_VALUES.matcher(add.group(2)).find() || renamed.contains(nameIn(add, 1))) {
                 altered.add(nameIn(add, 1));

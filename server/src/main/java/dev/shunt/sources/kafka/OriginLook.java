@@ -9,6 +9,7 @@ import dev.shunt.sources.compare.Pace;
 import dev.shunt.sources.compare.Place;
 import dev.shunt.sources.compare.PostgresCatalog;
 import dev.shunt.sources.compare.StreamProgress;
+import dev.shunt.sources.compare.ZeroDates;
 import dev.shunt.sources.connector.ConnectorCheck;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
@@ -72,6 +73,8 @@ final class OriginLook implements AutoCloseable {
                 var log = new Binlog(known.login());
                 binlog = Optional.of(new BinlogWatch(log, connector, tables, start.binlog.filter(_ -> !isReadAgain)));
                 lostCommits = Optional.of(new LostCommits(log, binlog.orElseThrow(), start.binlog));
+                tables.forEach(table -> table.watchFor(
+                        new ZeroDates(log, known, table.target(), table.topic().name())));
                 group = log.group();
                 requireAtOrigin(landed);
             }
@@ -146,6 +149,11 @@ final class OriginLook implements AutoCloseable {
         rounds = rounds.or(
                 () -> origin.map(known -> new Comparison(sink.name(), landedTables(known), progress, REST_PER_WORK)));
         return rounds.map(Comparison::review).orElse("");
+    }
+
+    /** See {@link Comparison#disputes}. */
+    boolean disputes(long currentAtMillis) {
+        return rounds.filter(comparison -> comparison.disputes(currentAtMillis)).isPresent();
     }
 
     /** What they have seen so far says nothing of tables that are about to be replaced. */

@@ -630,19 +630,23 @@ final class OriginReader {
         last.remove(new TopicPartition(notifications.topic().name(), 0));
         last.keySet()
                 .removeIf(partition -> partition.topic().equals(schema.topic().name()));
-        sink.noteEnd(now, provedAt, () -> !isCopying() && committer.lag(last) == 0);
+        sink.noteEnd(now, provedAt, () -> !isCopying() && !proof.isPending() && committer.lag(last) == 0);
         String absent = tables.stream()
                 .map(OriginTable::topic)
                 .filter(topic -> topic.all().isEmpty())
                 .map(TopicLanes::name)
                 .sorted()
                 .collect(Collectors.joining(", "));
+        boolean isDisputed = look.disputes(sink.originCurrentAtMillis());
         sink.report(
-                isCopying() ? State.COPYING : State.STREAMING,
+                isCopying() ? State.COPYING : isDisputed ? State.RETRYING : State.STREAMING,
                 awaited.orElse(last.size() + " partitions")
                         + (absent.isEmpty() ? "" : "; no topic yet: " + absent)
                         + fills.describe()
                         + proof.describe()
+                        + (isDisputed
+                                ? "; a row differs from the origin's, and waits for the connector's next transaction"
+                                : "")
                         + (isCopying() ? "" : liveness.describe() + look.review(committer::reach)),
                 Optional.of(committer.lag(last)));
     }

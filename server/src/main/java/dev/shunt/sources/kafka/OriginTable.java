@@ -2,6 +2,7 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.sources.compare.ZeroDates;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.Sink;
@@ -48,6 +49,7 @@ final class OriginTable {
 
     private Optional<Halt> flaw = Optional.empty();
     private Optional<Doubt> doubt = Optional.empty();
+    private Optional<ZeroDates> zeroDates = Optional.empty();
     private Optional<String> narrowKey = Optional.empty();
     /** How many it has had of the last complete snapshot. */
     private long snapshotRows;
@@ -105,6 +107,10 @@ final class OriginTable {
         return stagedBytes;
     }
 
+    void watchFor(ZeroDates atMySql) {
+        zeroDates = Optional.of(atMySql);
+    }
+
     void beginCatchingUp() {
         if (isReadAgain && !isCatchingUp) {
             sink.replace(target);
@@ -114,7 +120,7 @@ final class OriginTable {
     }
 
     void endCatchingUp() {
-        checkCreations();
+        checkWritten();
         if (!hasItsBeginning()) {
             throw Halt.stopped(
                     ("topic %s has lost its oldest records, and has no complete snapshot after them; have the"
@@ -140,6 +146,7 @@ final class OriginTable {
         snapshotRows = 0;
         staged.clear();
         unchecked.clear();
+        zeroDates.ifPresent(ZeroDates::forget);
         flaw = Optional.empty();
         absent.forgetRows();
         sink.replace(target);
@@ -260,23 +267,24 @@ final class OriginTable {
         }
         staged.clear();
         stagedBytes = 0;
-        if (unchecked.size() > MOST_UNCHECKED) {
-            checkCreations();
+        if (unchecked.size() + zeroDates.map(ZeroDates::uncheckedRows).orElse(0) > MOST_UNCHECKED) {
+            checkWritten();
         }
     }
 
-    /** What has been written may be committed, once {@link #checkCreations} has passed. */
+    /** What has been written may be committed, once {@link #checkWritten} has passed. */
     void endTransaction() {
         absent.endReading();
     }
 
-    void checkCreations() {
+    void checkWritten() {
         Optional<String> duplicate =
                 sink.firstCommitted(target, List.copyOf(unchecked.keySet())).map(unchecked::get);
         if (duplicate.isPresent()) {
             spoil(createsAnotherRow(duplicate.get()));
         }
         unchecked.clear();
+        zeroDates.filter(_ -> flaw.isEmpty()).flatMap(ZeroDates::check).ifPresent(this::spoilForGood);
     }
 
     private Optional<Long> countedRows() {
@@ -343,6 +351,12 @@ final class OriginTable {
                 absent.forgetRows();
             }
             writer.write(record, value, effect);
+            // A copy is compared as a whole.
+            if (effect instanceof Effect.Upsert upsert && !isOfAReplacement && !isReadAgain) {
+                zeroDates.ifPresent(dates -> dates.note(
+                        upsert.row(),
+                        name -> LostValues.judgeDate(value.part("after").part(name))));
+            }
         } catch (Unreadable why) {
             writer.reject(record, why);
             if (narrowKey.isEmpty() && !hasReadableKey(record)) {

@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Keeps a reader's transactions from landing while a table is in {@link Doubt}, and compares that with its origin. The reader takes
@@ -36,7 +37,11 @@ final class Proof implements Pace {
     boolean holdsBack(Reach whole) {
         reach = whole;
         isDue = tables.stream().anyMatch(OriginTable::isInDoubt);
-        return isDue || !open.isEmpty();
+        return isPending();
+    }
+
+    boolean isPending() {
+        return !open.isEmpty() || tables.stream().anyMatch(OriginTable::isInDoubt);
     }
 
     /** For when a snapshot begins to replace the tables. */
@@ -56,11 +61,16 @@ final class Proof implements Pace {
 
     /** An ending for the source's status. */
     String describe() {
+        String reason = open.values().stream()
+                .flatMap(doubt ->
+                        doubt instanceof Doubt.OfTheStream lost ? Stream.of(", as " + lost.why()) : Stream.empty())
+                .findFirst()
+                .orElse("");
         return open.isEmpty()
                 ? ""
                 : open.keySet().stream()
                         .map(Target::name)
-                        .collect(Collectors.joining(", ", "; it is comparing ", " with the origin"));
+                        .collect(Collectors.joining(", ", "; it is comparing ", " with the origin" + reason));
     }
 
     @Override

@@ -571,6 +571,11 @@ public final class Sink implements AutoCloseable {
         return clock.currentAtMillis();
     }
 
+    /** The time as of which the source's status calls its tables current. */
+    public long originCurrentAtMillis() {
+        return originClock.currentAtMillis();
+    }
+
     /** Whether a commit is worth making only to note the time. */
     public boolean isTimeDue() {
         return originClock.currentAtMillis() - record().currentAtMillis() > NOTE_TIME_EVERY.toMillis();

@@ -23,6 +23,14 @@ class MySqlDdlTest {
             ALTER TABLE t ADD (c INT DEFAULT 1)                                  | [c]
             ALTER TABLE t ADD COLUMN (c DECIMAL(9, 2), d INT NOT NULL, e INT)    | [d]
             ALTER TABLE t ADD (c INT, PRIMARY KEY (c))                           | rows
+            ALTER TABLE t ADD `primary` BOOLEAN, ADD INDEX (`primary`)           | []
+            ALTER TABLE t ADD `is primary (y)` INT AFTER `old key`               | []
+            ALTER TABLE t DROP `primary`                                         | [primary]
+            ALTER TABLE IF EXISTS t WAIT 5 ADD INDEX (n)                         | []
+            ALTER TABLE t NOWAIT DROP a                                          | [a]
+            ALTER TABLE t DROP INDEX `PRIMARY`                                   | rows
+            DROP INDEX IF EXISTS `PRIMARY` ON t                                  | rows
+            ALTER TABLE t ADD CONSTRAINT k PRIMARY KEY (a)                       | rows
             ALTER TABLE t DROP PARTITION p                                       | rows
             ALTER TABLE t /*!50100 TRUNCATE PARTITION p */                       | rows
             ALTER TABLE t DROP PRIMARY KEY                                       | rows
@@ -50,6 +58,22 @@ class MySqlDdlTest {
             """)
     void oneForAnotherTableCanMoveIt(String statement, String affected, boolean moves) {
         assertThat(new MySqlDdl(statement).moves("d", "t", affected)).isEqualTo(moves);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            /* app */ insert into other values (1)                       | true
+            SELECT `d`.`f`()                                             | true
+            CREATE TABLE u AS SELECT f()                                 | true
+            SET STATEMENT max_statement_time = 5 FOR DELETE FROM u       | true
+            CREATE TRIGGER g AFTER INSERT ON u FOR EACH ROW DELETE FROM t | false
+            CREATE VIEW v AS SELECT 1                                    | false
+            INSERT INTO mysql.rds_heartbeat2(id, value) values (1, 2)    | false
+            SAVEPOINT `s`                                                | false
+            COMMIT                                                       | false
+            """)
+    void anyStatementMayWriteThatIsNotKnownToDoOtherwise(String statement, boolean mayWrite) {
+        assertThat(new MySqlDdl(statement).mayWrite()).isEqualTo(mayWrite);
     }
 
     @ParameterizedTest
