@@ -6,8 +6,10 @@ import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import dev.shunt.admin.Backup;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.RestoreFence;
+import dev.shunt.admin.RestoreTable;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
@@ -201,6 +203,32 @@ class BackupIT {
 
             assertThatThrownBy(() -> first.restore(1)).hasMessageContaining("Another run");
             assertThat(GraphFolder.asOneScript(client.liveSources())).contains("shunt_restoring_", "shunt_loading_");
+        }
+    }
+
+    /** The cluster is left as b213ac10 could leave it: with that release's marker, and a row that is newer than the backup. */
+    @Test
+    void aRestoreThatAnEarlierReleaseBeganIsNotResumed() throws Exception {
+        succeed(original.shunt("backup", backup()));
+        Manifest saved = new BackupFolder(Path.of(backup())).check();
+
+        try (LocalCluster restored = emptyCluster();
+                var client = new AdminClient(ClusterUrl.parse(restored.url()))) {
+            succeed(restored.shunt("restore", backup()));
+            execute(restored, "UPDATE bulk SET note = 'newer' WHERE id = 0");
+            var graph = new ArrayList<>(client.liveSources());
+            graph.add(RestoreTable.MARKER.definition(saved.id(), ", \"run 1\" BOOLEAN"));
+            var plan = new MigrationApi.PlanRequest(
+                    graph, new PlanOptions(false, false, true, Optional.empty()), Optional.empty(), true);
+            MigrationApi.ApplyReply marked = client.apply(
+                    MigrationApi.ApplyRequest.of(plan.overwriting(true), Backup.RESTORE_TOKEN_PREFIX + "old", "ann"));
+            client.follow(marked.migration().orElseThrow(), _ -> {});
+
+            LocalCluster.Result again = restored.shunt("restore", backup());
+
+            assertThat(query(restored, "SELECT note FROM bulk WHERE id = 0")).containsExactly(List.of("newer"));
+            assertThat(again.exit()).isEqualTo(3);
+            assertThat(again.err()).contains("An earlier release began this restore");
         }
     }
 

@@ -42,6 +42,9 @@ import java.util.stream.Stream;
 public final class RestoreRun {
     private static final PlanOptions OPTIONS = new PlanOptions(false, false, true, Optional.empty());
 
+    /** A marker with this column is from a release that refuses clients' writes and migrations for as long as it is live. */
+    private static final String FENCED = "fenced BOOLEAN";
+
     /** The cluster will not take the backup, or not as it stands. */
     public static final class Refused extends IOException {
         Refused(String why) {
@@ -68,7 +71,7 @@ public final class RestoreRun {
         this.commentary = commentary;
         manifest = folder.check();
         contents = manifest.contents();
-        marker = RestoreTable.MARKER.definition(manifest.id(), ", \"run %s\" BOOLEAN".formatted(UUID.randomUUID()));
+        marker = RestoreTable.MARKER.definition(manifest.id(), ", \"run %s\" BOOLEAN, %s".formatted(UUID.randomUUID(), FENCED));
         gate = LoadGate.of(manifest);
     }
 
@@ -81,7 +84,7 @@ public final class RestoreRun {
                 checkFinishedBy(earlier.get());
                 return manifest;
             }
-            checkNothingWasAdded();
+            checkIsFenced(liveMarker.get());
         }
         StatusApi.Status status = cluster.status();
         if (liveMarker.isEmpty()
@@ -131,14 +134,12 @@ public final class RestoreRun {
         }
     }
 
-    /** Earlier releases took anybody's migrations in mid-restore. */
-    private void checkNothingWasAdded() throws Refused {
-        SortedSet<String> added = namesIn(cluster.liveSources());
-        added.removeAll(namesIn(with(contents.graph(), marker, gate.definition())));
-        if (!added.isEmpty()) {
-            throw new Refused(("The cluster has %s, which a restore would drop, so nothing was restored."
-                            + " Start a new one for the backup.")
-                    .formatted(added));
+    private static void checkIsFenced(SourceFile earlierMarker) throws Refused {
+        if (!earlierMarker.text().contains(FENCED)) {
+            throw new Refused("An earlier release began this restore, and may have taken writes since, which the backup's"
+                    + " rows would undo. So nothing was restored. Start a new cluster for the backup; or, to keep this"
+                    + " one as it is, apply its graph without any %s or %s table."
+                            .formatted(RestoreTable.MARKER.nameFor("*"), RestoreTable.GATE.nameFor("*")));
         }
     }
 
