@@ -34,6 +34,7 @@ import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.client.Unreachable;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -135,9 +136,10 @@ public final class Main {
         }
     }
 
-    private static int run(String[] arguments, boolean json) {
+    static int run(String[] arguments, boolean json) {
         return commandLine(arguments)
                 .registerConverter(ClusterUrl.class, ClusterUrl::parse)
+                .registerConverter(Path.class, LocalPaths::parse)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setParameterExceptionHandler((mistake, _) -> {
                     if (json) {

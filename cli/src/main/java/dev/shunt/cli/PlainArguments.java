@@ -78,6 +78,7 @@ final class PlainArguments {
         if (type instanceof ParameterizedType optional && optional.getRawType() == Optional.class) {
             return Optional.of(convert(value, optional.getActualTypeArguments()[0]));
         } else if (type == Path.class) {
+            require(!LocalPaths.isUrl(value));
             return Path.of(value);
         } else if (type == ClusterUrl.class) {
             return ClusterUrl.parse(value);
