@@ -39,6 +39,18 @@ class RatisLogTest {
         }
     }
 
+    @Test
+    void itsFolderMayHaveAnyName() throws IOException {
+        Path odd = folder.resolve("Larkspur, Inc ${user.name} 100% #1");
+        try (var rig = new LogRig(odd, 1, 1)) {
+            rig.writeLittle();
+            rig.stop(0);
+            rig.start(0);
+            rig.assertHealthy(0);
+        }
+        assertThat(folder.toFile().list()).containsExactly(odd.getFileName().toString());
+    }
+
     /** Entries are counted, as the time that they take depends on the machine. All of these were applied before the restart. */
     @Test
     void aRestartOfAllDoesNotWaitForAReplayOfTheWholeLog() throws IOException {

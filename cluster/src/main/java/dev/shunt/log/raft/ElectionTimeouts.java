@@ -1,6 +1,7 @@
 package dev.shunt.log.raft;
 
 import java.lang.reflect.Field;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.TimeUnit;
@@ -16,14 +17,14 @@ import org.apache.ratis.util.TimeDuration;
  * <p>Ratis has one timeout for both, which is fixed at the start. Only that of a server's first election is looked up each time. So
  * every election is declared to be the first, in a private flag that Ratis clears when the election has ended.
  */
-final class ElectionTimeouts extends RaftProperties {
+final class ElectionTimeouts extends StorageProperties {
     /** A voter flushes three times before it answers. */
     static final Duration LONGEST_ELECTION = Duration.ofSeconds(15);
 
     private volatile Optional<RaftServer.Division> extended = Optional.empty();
 
-    ElectionTimeouts(RaftProperties settings) {
-        super(settings);
+    ElectionTimeouts(RaftProperties settings, Path storage) {
+        super(settings, storage);
     }
 
     /** To be called before a candidate asks for votes. */

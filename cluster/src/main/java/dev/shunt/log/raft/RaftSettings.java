@@ -1,9 +1,7 @@
 package dev.shunt.log.raft;
 
 import dev.shunt.log.ReplicatedLog;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.TimeUnit;
 import org.apache.ratis.RaftConfigKeys;
 import org.apache.ratis.conf.RaftProperties;
@@ -39,10 +37,9 @@ public record RaftSettings(long bytes) {
         return Math.min(64 * MEBIBYTE, bytes / 2);
     }
 
-    RaftProperties toProperties(Path storage) {
+    RaftProperties toProperties() {
         var properties = new RaftProperties();
         RaftConfigKeys.Rpc.setType(properties, new RatisRpc.Type());
-        RaftServerConfigKeys.setStorageDir(properties, List.of(storage.toFile()));
         setTimes(properties);
         setSizes(properties);
         // These records of the commit index would double the flushes. The guard against empty voters that they feed

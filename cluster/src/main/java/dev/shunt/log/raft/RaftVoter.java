@@ -80,7 +80,8 @@ public final class RaftVoter implements AutoCloseable {
         self = host.transport().self();
         host.disk().prepare(contents, floor.term(), RatisNames.id(self).toString());
         contents.snapshot().ifPresent(file -> earlierSnapshots.add(file.last().index()));
-        settings = new ElectionTimeouts(host.budget().toProperties(host.disk().ratisFolder()));
+        settings =
+                new ElectionTimeouts(host.budget().toProperties(), host.disk().ratisFolder());
         voteRequests = new VoteRequests(host, this::extendElection);
         rpc = new RatisRpc(host, configurations, voteRequests);
         machine = new Machine(host, contents.snapshot(), this::termLed, this::purgeBehind, this::markIfOnlyCopy);

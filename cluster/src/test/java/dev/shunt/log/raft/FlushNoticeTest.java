@@ -50,7 +50,7 @@ class FlushNoticeTest {
                     .setMemberId(RaftGroupMemberId.valueOf(RatisNames.id(new NodeId(0)), RatisNames.GROUP))
                     .setStateMachine(machine)
                     .setStorage(storage)
-                    .setProperties(new RaftSettings(1 << 20).toProperties(folder))
+                    .setProperties(new RaftSettings(1 << 20).toProperties())
                     .build()) {
                 log.open(RaftLog.INVALID_LOG_INDEX, null);
                 List<CompletableFuture<Long>> appends = LongStream.range(0, ENTRIES)
