@@ -25,7 +25,6 @@ import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.BiFunction;
 import java.util.function.LongConsumer;
 
 /** One statement, which may be run many times and outlive many versions of the graph. */
@@ -232,8 +231,9 @@ public final class Prepared {
             boundWithMends = Mends.areInForce();
             keep(
                     bindBy(
-                            (sql, schema) ->
-                                    Binder.bind(sql, path.over(schema), typing, givenTypes, this::makeRoomToParse),
+                            (sql, schema, types) ->
+                                    Binder.bind(sql, path.over(schema), typing, types, this::makeRoomToParse),
+                            givenTypes,
                             catalog),
                     catalog,
                     typing,
@@ -330,8 +330,9 @@ public final class Prepared {
                                 .mapToLong(value -> value instanceof ArrayValue array ? array.size() : 0)
                                 .sum());
         BoundStatement withValues = bindBy(
-                (sql, schema) ->
-                        Binder.bindValues(sql, boundBy.over(schema), boundIn, parameterTypes, general.parameters),
+                (sql, schema, types) ->
+                        Binder.bindValues(sql, boundBy.over(schema), boundIn, types, general.parameters),
+                parameterTypes,
                 boundAgainst);
         return new Execution(access.authorize(withValues, catalog), general.parameters);
     }
@@ -368,23 +369,26 @@ public final class Prepared {
         return systemQuery;
     }
 
-    private BoundStatement bindBy(BiFunction<Span, Catalog, BoundStatement> binder, Catalog catalog) {
+    private interface TextBinder {
+        BoundStatement apply(Span sql, Catalog schema, List<Type> parameterTypes);
+    }
+
+    private BoundStatement bindBy(TextBinder binder, List<Type> types, Catalog catalog) {
         if (systemQuery.isEmpty()) {
-            return binder.apply(sql(), catalog);
+            return binder.apply(sql(), catalog, types);
         }
         Catalog names = SystemCatalog.beside(catalog);
         try {
             // The catalogs' dialect only gives a meaning to what has none as it is written.
-            return binder.apply(sql(), names);
+            return binder.apply(sql(), names, types);
         } catch (LocatedException error) {
             if (systemQuery.get().sql().equals(sql().text())) {
                 throw error;
             }
         }
         try {
-            return systemQuery
-                    .get()
-                    .withResultTypes(binder.apply(Span.of(systemQuery.get().sql()), names));
+            SystemQuery query = systemQuery.get();
+            return query.withResultTypes(binder.apply(Span.of(query.sql()), names, query.parameterTypes(types)));
         } catch (LocatedException error) {
             // Its place is in a text that the client has never seen.
             throw new SqlException(error.state(), error.getMessage());

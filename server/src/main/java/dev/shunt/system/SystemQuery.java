@@ -19,8 +19,9 @@ import java.util.stream.Stream;
  *
  * @param actions by the column whose values are their arguments. They are done as rows leave the query, and not inside it,
  *     where an expression may be evaluated early, twice or for rows that a filter then drops
+ * @param droppedParameters the types of those that the rewriting has taken out of the text, by their index
  */
-public record SystemQuery(String sql, Map<Integer, Action> actions) {
+public record SystemQuery(String sql, Map<Integer, Action> actions, Map<Integer, Type> droppedParameters) {
     /** The functions that do something. Each can only be a whole column of the outermost SELECT. */
     public enum Action {
         /** Its argument is a letter for whether it is local, the name and, unless that is to be reset, "=" and the value. */
@@ -36,7 +37,22 @@ public record SystemQuery(String sql, Map<Integer, Action> actions) {
                         rewritten.actions().entrySet().stream()
                                 .collect(Collectors.toMap(
                                         Map.Entry::getKey,
-                                        call -> Action.valueOf(call.getValue().toUpperCase(Locale.ROOT))))));
+                                        call -> Action.valueOf(call.getValue().toUpperCase(Locale.ROOT)))),
+                        rewritten.droppedParameters()));
+    }
+
+    /** The types to bind {@link #sql} with, so that it takes all the parameters of the client's text. */
+    public List<Type> parameterTypes(List<Type> declared) {
+        var types = new ArrayList<>(declared);
+        droppedParameters.forEach((index, type) -> {
+            while (types.size() <= index) {
+                types.add(Type.UNKNOWN);
+            }
+            if (types.get(index).equals(Type.UNKNOWN)) {
+                types.set(index, type);
+            }
+        });
+        return types;
     }
 
     public BoundStatement withResultTypes(BoundStatement bound) {

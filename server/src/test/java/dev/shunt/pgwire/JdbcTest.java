@@ -26,6 +26,7 @@ import java.util.concurrent.Future;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.postgresql.util.PGInterval;
 import org.postgresql.util.PSQLException;
@@ -205,6 +206,26 @@ class JdbcTest {
             assertThat(rows(connection, "SELECT pg_catalog.version(), current_user"))
                     .isEqualTo("PostgreSQL 15.0 (Shunt),shunt");
             assertThat(rows(connection, "SHOW TABLES")).contains("item,table,id, name, qty;item_view,view");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            SELECT extversion FROM pg_extension WHERE extname = ?                               | text
+            SELECT extversion FROM pg_extension WHERE extname = ANY (?) AND extversion <> ?     | _text text
+            SELECT 1 FROM pg_class WHERE relname = ? AND EXISTS (SELECT 1 FROM pg_proc WHERE proname = ?) | text text
+            SELECT 1 FROM item WHERE id IN (SELECT oid FROM pg_proc WHERE proname = ?) AND id = ? | text int8
+            """)
+    void aQueryOfAnEmptyCatalogKeepsItsParameters(String query, String types) throws SQLException {
+        try (Connection connection = rig.connect();
+                PreparedStatement statement = connection.prepareStatement(query)) {
+            var described = statement.getParameterMetaData();
+            String[] expected = types.split(" ", -1);
+            for (int number = 1; number <= expected.length; number++) {
+                assertThat(described.getParameterTypeName(number)).isEqualTo(expected[number - 1]);
+                statement.setObject(number, expected[number - 1].equals("_text") ? "{1}" : "1", Types.OTHER);
+            }
+            assertThat(statement.executeQuery().next()).isFalse();
         }
     }
 

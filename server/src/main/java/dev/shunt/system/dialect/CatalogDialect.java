@@ -2,6 +2,7 @@ package dev.shunt.system.dialect;
 
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -20,8 +21,11 @@ public final class CatalogDialect {
     private static final Pattern FUNCTION = Pattern.compile(FUNCTIONS);
     private static final Set<String> ACTIONS = Set.of("set_config", "pg_cancel_backend");
 
-    /** {@code actions} names the calls that do something, by their column. That now holds their arguments. */
-    public record Rewritten(String sql, Map<Integer, String> actions) {}
+    /**
+     * @param actions names the calls that do something, by their column. That now holds their arguments
+     * @param droppedParameters the types of those that only the original text has, by their index
+     */
+    public record Rewritten(String sql, Map<Integer, String> actions, Map<Integer, Type> droppedParameters) {}
 
     private CatalogDialect() {}
 
@@ -37,7 +41,10 @@ public final class CatalogDialect {
             }
             var actions = new TreeMap<Integer, String>();
             String rewritten = Piece.join(OperandRewriter.rewrite(withoutActions(pieces, actions)));
-            return Optional.of(new Rewritten(rewritten.equals(Piece.join(pieces)) ? query : rewritten, actions));
+            return Optional.of(new Rewritten(
+                    rewritten.equals(Piece.join(pieces)) ? query : rewritten,
+                    actions,
+                    DroppedParameters.of(pieces, Piece.parse(rewritten))));
         } catch (SourceError error) {
             throw new SqlException(error.state(), error.getMessage());
         }
