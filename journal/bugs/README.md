@@ -317,3 +317,4 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [Splitting a source's table emptied its views (Q3)](../views-wait-for-copies.md)
 - [A hold could be promoted in the middle of a large load](promoted-without-twins.md)
 - [A large transaction that was given up undid a later upsert (J1)](upsert-undone-by-a-given-up-load.md)
+- [A URL became a folder, a folder became two, and parameters went missing (Q4, X8, Q5)](texts-that-were-taken-apart.md)

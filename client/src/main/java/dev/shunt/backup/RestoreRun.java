@@ -71,7 +71,8 @@ public final class RestoreRun {
         this.commentary = commentary;
         manifest = folder.check();
         contents = manifest.contents();
-        marker = RestoreTable.MARKER.definition(manifest.id(), ", \"run %s\" BOOLEAN, %s".formatted(UUID.randomUUID(), FENCED));
+        marker = RestoreTable.MARKER.definition(
+                manifest.id(), ", \"run %s\" BOOLEAN, %s".formatted(UUID.randomUUID(), FENCED));
         gate = LoadGate.of(manifest);
     }
 
@@ -136,10 +137,11 @@ public final class RestoreRun {
 
     private static void checkIsFenced(SourceFile earlierMarker) throws Refused {
         if (!earlierMarker.text().contains(FENCED)) {
-            throw new Refused("An earlier release began this restore, and may have taken writes since, which the backup's"
-                    + " rows would undo. So nothing was restored. Start a new cluster for the backup; or, to keep this"
-                    + " one as it is, apply its graph without any %s or %s table."
-                            .formatted(RestoreTable.MARKER.nameFor("*"), RestoreTable.GATE.nameFor("*")));
+            throw new Refused(
+                    "An earlier release began this restore, and may have taken writes since, which the backup's"
+                            + " rows would undo. So nothing was restored. Start a new cluster for the backup; or, to keep this"
+                            + " one as it is, apply its graph without any %s or %s table."
+                                    .formatted(RestoreTable.MARKER.nameFor("*"), RestoreTable.GATE.nameFor("*")));
         }
     }
 
