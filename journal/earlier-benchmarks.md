@@ -470,3 +470,37 @@ some of their cores. Their speeds differ, and the worst lost 60% of its time to 
 
 The totals and 985 invariants were right, and no read failed. Views' contents were not compared, and no fault was injected. The slowest machine set the pace: during the three large changes the median one was 59% busy.
 Only the earlier engine has run `larkspur` there, in 39-52 s at 60,000 changes a second.
+
+## Forty machines, before `b213ac10`
+These runs are of `ef506977` and `db96b0da`.
+Forty virtual machines of 4 cores and 16 GB in three zones, one node each (`--shards 160 --memory 12g`), with three replicas, TLS and 3 billion rows. They were 2 ms apart, behind tunnels that take
+some of their cores, and their speeds differ severalfold and change by the minute. The commands are those for several machines, above: each machine loaded a fortieth, and another was the client.
+Each column is one run. The two of `parcels` had different machines.
+
+| 100,000 changes/s | [`parcels`](../docs/results/parcels-3B-ef506977.txt) | [With faults](../docs/results/parcels-3B-faults-ef506977.txt) | [`larkspur`](../docs/results/larkspur-3B-db96b0da.txt) | Target | |
+|---|--:|--:|--:|--:|---|
+| All changes, s | 309 | 491 | 36 | 300; `larkspur` 25 | **missed** |
+| Changes 05, 06 and 11, s | 41, 51, 144 | 68, 73, 282 | | 90 each | **missed in 11** |
+| Changes/s during them | 99,881 | 79,365 | 100,121 | 99,000 | reached without faults |
+| The lowest in 10 s | 62,750 | 3,313 | 87,938 | 95,000 | **missed** |
+| Acknowledgement during them, p99 and worst, s | 2.2, 5.3 | 104, 115 | 1.9, 2.5 | | |
+| Lag during them, p99 and worst, s | 3.5, 5.2 | 6.9, **10.5** | 2.4, 3.0 | 5; with faults 10 | **missed** by `parcels` |
+| Load, rows/s | 9.6M | 9.6M | 9.0M | 15M | **missed** |
+| First build, s | 210 | 215 | 39 | | |
+| Its estimate, s | 1,992 | 2,063 | 557 | within 2 times | **missed** |
+| Peak disk of the fullest node, GB | 16 | 22 | | 24 were free | |
+
+Each stage of a backfill waits for the slowest machine: in the three large changes the median one was 35-85% busy, and the busiest about 90%.
+Without faults, leaders were handed over about once a minute, and no shard went back to a checkpoint. No bound was passed.
+[A fourth run](../docs/results/parcels-3B-250k-db96b0da.txt) held **250,000 changes a second for ten minutes** on `parcels`, with a worst lag of 2.6 s.
+
+| Fault | During | It added | Target |
+|---|---|--:|--:|
+| A voter died without closing its connections, and started again after 10 s | 05 | 27 s | 20 s |
+| The coordinator was frozen for 30 s | 06 | 21 s | 20 s |
+| A zone of 13 machines was cut off for good | 11 | 96% | 60% |
+
+The clients used only nodes that stayed up. The lag of 10.5 s breaks the promise of ten. It probably came from an epoch of 7.4 s, when leaders had moved to faster machines while the zone's replicas were being copied.
+Such moves now wait for the copies, which has not been run at this size.
+
+In all four runs the totals and the invariants were right, and no read failed. `verify --sample 0.1%` was given 70-80 s after the first three. It found right the 234 views of `larkspur` and the two of `parcels` that it finished.

@@ -38,7 +38,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -316,7 +318,9 @@ public final class EngineRig implements AutoCloseable {
                 dataflow.stores().stream().collect(Collectors.toMap(Store::id, store -> store)),
                 failures,
                 freeze,
-                states.stream().map(ShardState::seal).toList());
+                states.stream().map(ShardState::seal).toList(),
+                new ConcurrentLinkedQueue<>(),
+                new AtomicLong());
     }
 
     /** A flow's rows after the last epoch, in no particular order. */

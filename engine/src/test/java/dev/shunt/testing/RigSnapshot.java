@@ -22,6 +22,8 @@ import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Queue;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 
 /** All the shards of an {@link EngineRig} after one epoch. */
@@ -31,7 +33,9 @@ record RigSnapshot(
         Map<StoreId, Store> stores,
         List<RowFailure> failures,
         Optional<Freeze> freeze,
-        List<StateSnapshot> shards)
+        List<StateSnapshot> shards,
+        Queue<ScannedRows> scans,
+        AtomicLong scanned)
         implements Snapshot {
     @Override
     public Store store(StoreId id) {
@@ -63,9 +67,20 @@ record RigSnapshot(
                                 flow,
                                 keyPrefix,
                                 work,
-                                new ScannedRows(),
+                                newScan(),
                                 shard % 2 * FlowReader.ROWS_BEFORE_BATCHES)
                         .open(new ShardId(shard), shards.get(shard)));
+    }
+
+    private ScannedRows newScan() {
+        var scan = new ScannedRows();
+        scans.add(scan);
+        return scan;
+    }
+
+    @Override
+    public long rowsScanned() {
+        return scanned.addAndGet(scans.stream().mapToLong(ScannedRows::take).sum());
     }
 
     @Override
