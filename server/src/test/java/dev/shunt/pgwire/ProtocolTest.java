@@ -85,6 +85,16 @@ class ProtocolTest {
     }
 
     @Test
+    void aQueryOfAnEmptyCatalogTakesAParameterThatWasNotDeclared() throws IOException {
+        assertThat(client.send('P', "", "SELECT extversion FROM pg_extension WHERE extname = $1", (short) 0)
+                        .send('B', "", "", (short) 0, (short) 1, 1, 'x', (short) 0)
+                        .send('E', "", 0)
+                        .send('S')
+                        .replies())
+                .isEqualTo("12CZ:I");
+    }
+
+    @Test
     void namedStatementsLastUntilTheyAreDeallocated() throws IOException {
         assertThat(client.send('P', "s", "SELECT name FROM item WHERE id = $1", (short) 0)
                         .send('D', 'S', "s")
