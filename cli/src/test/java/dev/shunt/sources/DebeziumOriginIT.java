@@ -9,6 +9,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.AfterAll;
@@ -23,6 +24,14 @@ class DebeziumOriginIT {
     @TempDir
     private static Path folder;
 
+    private static String graph = """
+                CREATE TABLE blind (id INT PRIMARY KEY); CREATE TABLE disputed (id INT PRIMARY KEY, v INT[]);
+                CREATE TABLE skipped (id INT PRIMARY KEY); CREATE TABLE misfiled (id INT PRIMARY KEY, v INT);
+                CREATE TABLE parted (id INT PRIMARY KEY); CREATE TABLE bounded (id INT PRIMARY KEY, v INT[]);
+                CREATE TABLE lengthy (id INT PRIMARY KEY, v INT[], j JSONB);
+                CREATE TABLE aged (id INT PRIMARY KEY /* aged */); CREATE TABLE valued (id INT PRIMARY KEY /* valued */);
+                CREATE VIEW tally AS SELECT count(*) AS n FROM blind;""";
+
     private static KafkaBroker broker;
     private static KafkaConnect connect;
     private static SourceRig rig;
@@ -35,11 +44,7 @@ class DebeziumOriginIT {
         broker = new KafkaBroker(folder.resolve("kafka"));
         connect = new KafkaConnect(broker, folder.resolve("connect"));
         rig = new SourceRig(LocalCluster.start(folder, 1));
-        rig.cluster.apply("""
-                CREATE TABLE blind (id INT PRIMARY KEY); CREATE TABLE disputed (id INT PRIMARY KEY, v INT[]);
-                CREATE TABLE skipped (id INT PRIMARY KEY); CREATE TABLE misfiled (id INT PRIMARY KEY, v INT);
-                CREATE TABLE parted (id INT PRIMARY KEY); CREATE TABLE bounded (id INT PRIMARY KEY, v INT[]);
-                CREATE TABLE lengthy (id INT PRIMARY KEY, v INT[], j JSONB);""");
+        rig.cluster.apply(graph);
     }
 
     @AfterAll
@@ -156,6 +161,43 @@ class DebeziumOriginIT {
 
         follow(connect.addressOf(name));
         assertThat(rig.status(name).changes()).isEqualTo(2);
+    }
+
+    @Test
+    void aNewColumnIsNullWhereRecordsHaveExpired() throws Exception {
+        addAColumnAfterAnExpiry("aged", "v INT");
+
+        origin.execute("INSERT INTO aged VALUES (3, 8)");
+
+        rig.awaitSame(origin, "TABLE aged ORDER BY id");
+    }
+
+    @Test
+    void unlessTheOriginHasValuesThere() throws Exception {
+        addAColumnAfterAnExpiry("valued", "v INT DEFAULT 5");
+
+        rig.await(name, State.STOPPED, "has lost its oldest records");
+    }
+
+    private void addAColumnAfterAnExpiry(String table, String column) throws Exception {
+        capture(table, "(id INT PRIMARY KEY)", Map.of());
+        follow(connect.addressOf(name));
+        origin.execute("ALTER TABLE %1$s ADD %2$s; INSERT INTO %1$s VALUES (2, 7)".formatted(name, column));
+        rig.awaitRows("SELECT count(*) FROM " + name, "2");
+        broker.deleteRecordsBefore(name + ".public." + name, 1);
+        graph = graph.replace("/* " + name + " */", ", v INT");
+        rig.cluster.apply(graph);
+    }
+
+    @Test
+    void aViewThatTurnsToANewSourceWaitsForItsSnapshot() throws SQLException {
+        capture("counted", "(id INT PRIMARY KEY)", Map.of());
+        Map<String, Object> settings = Map.of("connector", connect.addressOf(name), "origin", origin.login());
+        graph = graph.replace("FROM blind;", "FROM counted; CREATE TABLE counted (id INT PRIMARY KEY);");
+
+        rig.apply(graph, Map.of(name, connect.sourceWith(settings, name, Optional.empty(), name)));
+
+        assertThat(rig.queryAtOnce("TABLE tally")).containsExactly(List.of("1"));
     }
 
     private void skipAnInsertion(int id) {

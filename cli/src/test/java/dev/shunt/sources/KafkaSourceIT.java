@@ -64,6 +64,10 @@ class KafkaSourceIT {
             CREATE TABLE tagged (id INT PRIMARY KEY, v INT, note TEXT, tags TEXT[]);
             CREATE TABLE widening (id INT PRIMARY KEY);
             CREATE TABLE sparse (id INT PRIMARY KEY, remark VARCHAR(5));
+            CREATE TABLE clicks (id INT PRIMARY KEY /* clicks */);
+            CREATE TABLE taps (id INT PRIMARY KEY /* taps */);
+            CREATE TABLE skipped (id INT PRIMARY KEY /* skipped */);
+            CREATE VIEW tally AS SELECT count(*) AS n FROM clicks;
             CREATE TABLE scans (id INT PRIMARY KEY /* scans */);
             """;
 
@@ -298,6 +302,68 @@ class KafkaSourceIT {
         rig.await("source", State.STOPPED, "column remark");
         edit("remark VARCHAR(5)", "remark TEXT");
         rig.awaitRows("SELECT id FROM sparse ORDER BY id", "1", "2");
+    }
+
+    @Test
+    void aNewColumnIsNullWhereRecordsHaveExpiredAndThePlanSaysSo() throws Exception {
+        landTwoAndExpireTheFirst("clicks");
+        String wider = graph.replace("/* clicks */", ", app INT");
+        assertThat(rig.cluster
+                        .shunt("plan", rig.cluster.graph(wider).toString())
+                        .out())
+                .containsIgnoringWhitespaces("rows whose records have expired from the topic get NULL");
+
+        edit("/* clicks */", ", app INT");
+
+        assertThat(rig.query("SELECT app FROM clicks WHERE id = 2")).containsExactly(List.of("7"));
+        send("clicks", "3", "{\"id\": 3, \"app\": 8}");
+        rig.awaitRows("SELECT id, coalesce(app, -1) FROM clicks ORDER BY id", "1 -1", "2 7", "3 8");
+    }
+
+    @Test
+    void soItIsIfTheTopicIsReadAgainAfterTheSwap() throws Exception {
+        landTwoAndExpireTheFirst("taps");
+        rig.declare(Map.of());
+        edit("/* taps */", ", app INT");
+        send("taps", "3", "{\"id\": 3, \"app\": 8}");
+
+        follow("taps", Format.JSON, Optional.empty());
+
+        rig.awaitRows("SELECT id, coalesce(app, -1) FROM taps ORDER BY id", "1 -1", "2 7", "3 8");
+    }
+
+    @Test
+    void thatReadingPassesOverNoRecordThatExpiredUnread() throws Exception {
+        landTwoAndExpireTheFirst("skipped");
+        rig.declare(Map.of());
+        edit("/* skipped */", ", app INT");
+        send("skipped", "3", "{\"id\": 3, \"app\": 8}");
+        send("skipped", "4", "{\"id\": 4, \"app\": 8}");
+        broker.deleteRecordsBefore("skipped", 3);
+
+        follow("skipped", Format.JSON, Optional.empty());
+
+        rig.await("source", State.STOPPED, "records may be lost");
+    }
+
+    @Test
+    void aViewThatTurnsToANewTopicWaitsUntilThatHasBeenRead() throws Exception {
+        broker.createTopic("counted", 1);
+        send("counted", "1", "{\"id\": 1}");
+        graph = graph.replace("AS n FROM clicks;", "AS n FROM counted; CREATE TABLE counted (id INT PRIMARY KEY);");
+
+        rig.apply(graph, Map.of("source", SourceRig.topic(broker, "counted", Format.JSON, Optional.empty())));
+
+        assertThat(rig.queryAtOnce("TABLE tally")).containsExactly(List.of("1"));
+    }
+
+    private static void landTwoAndExpireTheFirst(String topic) throws Exception {
+        broker.createTopic(topic, 1);
+        send(topic, "1", "{\"id\": 1, \"app\": 7}");
+        send(topic, "2", "{\"id\": 2, \"app\": 7}");
+        follow(topic, Format.JSON, Optional.empty());
+        rig.await("source", State.STREAMING, "");
+        broker.deleteRecordsBefore(topic, 1);
     }
 
     @Test

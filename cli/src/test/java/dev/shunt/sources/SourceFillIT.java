@@ -21,6 +21,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -28,6 +30,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A PostgreSQL source gains columns and tables while its stream goes on. */
 class SourceFillIT {
@@ -96,6 +100,22 @@ class SourceFillIT {
             }
         }
         rig.awaitSame(origin, CHECKSUM);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"--max-disk, 1kB", "--window, 1s"})
+    void theLimitThatARefusalNamesCountsTheFill(String flag, String tooLittle) {
+        String wider =
+                GRAPH.formatted(NEW_COLUMNS) + "CREATE VIEW counts AS SELECT n, count(*) FROM orders GROUP BY n;";
+        follow("orders", "ticks");
+        Matcher named = Pattern.compile("admitted with " + flag + " (\\w+)")
+                .matcher(run("plan", wider, flag, tooLittle, "--cpu-share", "10%")
+                        .err());
+        assertThat(named.find()).isTrue();
+
+        LocalCluster.Result again = run("plan", wider, flag, named.group(1), "--cpu-share", "10%");
+
+        assertThat(again.out()).as(again.err()).contains("its source fills");
     }
 
     @Test

@@ -3,9 +3,16 @@ package dev.shunt.sources;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.MigrationApi.ApplyReply;
+import dev.shunt.admin.MigrationApi.ApplyRequest;
+import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.client.AdminClient;
 import dev.shunt.client.ClusterUrl;
 import dev.shunt.testing.LocalCluster;
@@ -15,6 +22,7 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.UUID;
 
 /** Drives a cluster's sources without starting a command for each step. */
 final class SourceRig implements AutoCloseable {
@@ -41,6 +49,25 @@ final class SourceRig implements AutoCloseable {
 
     void declare(Map<String, SourceSpec> sources) {
         SourceDeclarations.apply(admin, sources);
+    }
+
+    /** Changes the graph and its sources in one request, and waits until that is live. */
+    void apply(String graph, Map<String, SourceSpec> sources) {
+        var plan = new PlanRequest(
+                        List.of(new SourceFile("graph.sql", graph)),
+                        new PlanOptions(false, false, false, Optional.empty()))
+                .declaring(SourceDeclarations.edits(admin, sources));
+        ApplyReply reply =
+                admin.apply(ApplyRequest.of(plan, UUID.randomUUID().toString(), System.getProperty("user.name")));
+        MigrationReport outcome = admin.follow(reply.migration().orElseThrow(() -> new AssertionError(reply)), _ -> {});
+        assertThat(outcome.phase()).as(outcome.detail()).isEqualTo(Phase.DONE);
+    }
+
+    /** Sees only what can be read already. */
+    List<List<String>> queryAtOnce(String sql) throws SQLException {
+        try (Connection connection = cluster.connect(0)) {
+            return Postgres.query(connection, sql);
+        }
     }
 
     void forgetAll() {

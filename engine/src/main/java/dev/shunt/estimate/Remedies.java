@@ -11,16 +11,18 @@ import java.util.stream.Stream;
 /** Finds what would get a refused change admitted within its limits, by estimating and judging it again. */
 public final class Remedies {
     private final CostModel model;
+    private final SourceFillCost fills;
     private final Budget budget;
 
-    private Remedies(CostModel model, Budget budget) {
+    private Remedies(CostModel model, SourceFillCost fills, Budget budget) {
+        this.fills = fills;
         this.model = model;
         this.budget = budget;
     }
 
     /** Each completes "it would be admitted with". */
-    public static List<String> of(CostModel model, Budget budget) {
-        var remedies = new Remedies(model, budget);
+    public static List<String> of(CostModel model, SourceFillCost fills, Budget budget) {
+        var remedies = new Remedies(model, fills, budget);
         return Stream.of(budget.cpuShare().flatMap(remedies::largerShare), remedies.moreNodes(), remedies.noRetention())
                 .flatMap(Optional::stream)
                 .toList();
@@ -51,8 +53,11 @@ public final class Remedies {
         return Optional.of("--retain 0").filter(_ -> admits(model.retainingNothing(), budget));
     }
 
-    private static boolean admits(CostModel model, Budget budget) {
-        return Judge.objections(model.forecast(), budget, model.observed().freeDiskBytes())
+    private boolean admits(CostModel model, Budget budget) {
+        return Judge.objections(
+                        fills.addedTo(model.forecast(), budget),
+                        budget,
+                        model.observed().freeDiskBytes())
                 .isEmpty();
     }
 }

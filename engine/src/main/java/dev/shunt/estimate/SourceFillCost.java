@@ -1,5 +1,6 @@
 package dev.shunt.estimate;
 
+import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.estimate.sample.SampledRows;
@@ -7,8 +8,10 @@ import dev.shunt.topology.ClusterShape;
 import java.util.List;
 import java.util.stream.Stream;
 
-/** What it takes a source to write every row of a table again, with new columns. See journal/filling-a-sources-column.md. */
-public final class SourceFillCost {
+/** What it takes a source to write every row of some tables again, with new columns. See journal/filling-a-sources-column.md. */
+public record SourceFillCost(List<Fill> fills) {
+    public static final SourceFillCost NONE = new SourceFillCost(List.of());
+
     /** Between PostgreSQL's rate and Kafka's. */
     private static final double ROWS_PER_SECOND = 180_000;
 
@@ -21,10 +24,23 @@ public final class SourceFillCost {
     private static final double FAILOVER_SECONDS = 20;
     private static final long MEMORY_BYTES = 32 << 20;
 
-    private SourceFillCost() {}
+    public record Fill(Catalog.Writable table, Observations observed, OriginSpeed origin) {}
 
-    /** The forecast of the rest of the migration, with this table's fill. Nothing is learnt from such a one. */
-    public static Forecast addedTo(
+    /** The forecast of the rest of the migration, with these fills. Nothing is learnt from such a one. */
+    public Forecast addedTo(Forecast rest, Budget budget) {
+        Forecast sum = rest;
+        for (Fill fill : fills) {
+            sum = addedTo(
+                    sum,
+                    fill.table,
+                    fill.observed,
+                    fill.origin,
+                    budget.cpuShare().orElse(1.0));
+        }
+        return sum;
+    }
+
+    private static Forecast addedTo(
             Forecast rest, Catalog.Writable table, Observations observed, OriginSpeed origin, double cpuShare) {
         List<SampledRows> samples = observed.samples().get(table.store().id());
         long rows = Math.round(samples.stream().mapToDouble(SampledRows::rows).sum());

@@ -78,13 +78,13 @@ class RemediesTest {
         CostModel model = rig.model(retaining, new Traffic(0.1, 0.05, writes), budget);
         return Judge.objections(model.forecast(), budget, Long.MAX_VALUE).isEmpty()
                 ? List.of()
-                : Optional.of(Remedies.of(model, budget))
+                : Optional.of(Remedies.of(model, SourceFillCost.NONE, budget))
                         .filter(found -> !found.isEmpty())
                         .orElse(List.of("none"));
     }
 
     private List<String> remedies(Budget budget) {
-        return Remedies.of(rig.model(plan, Traffic.NONE, budget), budget);
+        return Remedies.of(rig.model(plan, Traffic.NONE, budget), SourceFillCost.NONE, budget);
     }
 
     private List<Judge.Objection> objections(Budget budget) {

@@ -14,6 +14,7 @@ import dev.shunt.coordinator.epoch.TrafficMeter;
 import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.CostModel;
@@ -24,6 +25,7 @@ import dev.shunt.estimate.PatchRisk;
 import dev.shunt.estimate.Remedies;
 import dev.shunt.estimate.RetainedState;
 import dev.shunt.estimate.Scope;
+import dev.shunt.estimate.SourceFillCost;
 import dev.shunt.estimate.Speed;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.ExpressionTimer;
@@ -113,13 +115,27 @@ public final class Admissions {
 
     /** @param compared further stores to sample, as an objection to the new state's upkeep is checked against what that replaces */
     private record Candidate(
-            Plan plan, Scope scope, Budget budget, Speed speed, KeyCounter keys, List<StoreId> compared) {
+            Plan plan,
+            Scope scope,
+            Budget budget,
+            Speed speed,
+            KeyCounter keys,
+            List<StoreId> compared,
+            SourceFillCost fills) {
         Candidate comparing() {
-            return new Candidate(plan, scope, budget, speed, keys, scope.sampledToCompare());
+            return new Candidate(plan, scope, budget, speed, keys, scope.sampledToCompare(), fills);
+        }
+
+        /** Each plan for one change has the same fills, but for a rebuild, which has none. */
+        Candidate with(SourceFillCost cost) {
+            return new Candidate(plan, scope, budget, speed, keys, compared, cost);
         }
     }
 
-    /** @param hasWideMargin whether a closer look would hardly find an objection */
+    /**
+     * @param forecast without what sources do, though the objections and remedies count that
+     * @param hasWideMargin whether a closer look would hardly find an objection
+     */
     private record Ruling(
             Forecast forecast,
             List<Judge.Objection> objections,
@@ -142,11 +158,11 @@ public final class Admissions {
         }
 
         /** Whatever gets the second copy admitted is a remedy, as that is taken if only it fits. */
-        Ruling fallingBackOn(Ruling copying, Budget budget) {
+        Ruling fallingBackOn(Ruling copying, SourceFillCost fills, Budget budget) {
             Forecast worst = PatchRisk.covering(forecast, copying.forecast);
             return new Ruling(
                     worst,
-                    Judge.objections(worst, budget, freeDiskBytes).stream()
+                    Judge.objections(fills.addedTo(worst, budget), budget, freeDiskBytes).stream()
                             .map(
                                     objection -> objection.dueToTraffic()
                                             ? objection
@@ -317,11 +333,6 @@ public final class Admissions {
         KeyCounter keys = surveyor.newCounter();
         return CompletableFuture.supplyAsync(() -> plan(journal, request, look, keys, blockers, nowMillis), background)
                 .thenCompose(admission -> admission)
-                .thenCompose(admission -> fills.include(
-                        admission,
-                        journal,
-                        beginsAgain(journal, request) ? Budget.UNLIMITED : budgetOf(request),
-                        surveyor))
                 .whenComplete((_, failure) -> {
                     if (failure == null || !Faults.mayPass(Futures.cause(failure))) {
                         keys.forget();
@@ -433,11 +444,39 @@ public final class Admissions {
         if (!inTheWay.isEmpty()) {
             return CompletableFuture.completedFuture(new Admission.MustWait(planned, inTheWay));
         }
+        Catalog live = journal.live().catalog();
+        Budget budget = beginsAgain(journal, request) ? Budget.UNLIMITED : budgetOf(request);
+        return fills.costOf(plan, live, budget, surveyor)
+                .thenCompose(cost -> estimate(journal, request, look, keys, blockers, planned, cost)
+                        .thenApply(admission -> fills.addTo(admission, cost, budget, journal.live())));
+    }
+
+    private CompletableFuture<Admission> estimate(
+            Journal journal,
+            PlanRequest request,
+            Look look,
+            KeyCounter keys,
+            Function<PlannedChange, List<Blocker>> blockers,
+            PlannedChange planned,
+            SourceFillCost cost) {
+        Plan plan = planned.plan();
         if (!Migration.needsFilling(plan)) {
-            Estimate estimate = plan.tables().isEmpty() ? Estimate.OF_NOTHING : Estimate.OF_METADATA;
-            return CompletableFuture.completedFuture(new Admission.Admitted(planned, Forecast.of(estimate)));
+            Forecast forecast = Forecast.of(plan.tables().isEmpty() ? Estimate.OF_NOTHING : Estimate.OF_METADATA);
+            Budget budget = beginsAgain(journal, request) ? Budget.UNLIMITED : budgetOf(request);
+            List<Judge.Objection> objections = cost.fills().stream()
+                    .findFirst()
+                    .map(fill -> Judge.objections(
+                            cost.addedTo(forecast, budget),
+                            budget,
+                            fill.observed().freeDiskBytes()))
+                    .orElse(List.of());
+            return CompletableFuture.completedFuture(
+                    objections.isEmpty()
+                            ? new Admission.Admitted(planned, forecast)
+                            : refused(Problem.Kind.REFUSED, Judge.explain(objections, List.of())));
         }
-        Candidate candidate = candidate(journal, plan, budgetToJudge(journal, request), keys);
+        Candidate candidate =
+                candidate(journal, plan, budgetToJudge(journal, request), keys).with(cost);
         UnaryOperator<Ruling> excuse =
                 isOwed(journal, request, planned) ? Ruling::whateverTheTraffic : ruling -> ruling;
         return rule(candidate, look, Duration.ZERO)
@@ -449,11 +488,11 @@ public final class Admissions {
                                         || buildsImported(request, planned)
                                 ? Ruling::whateverTheEstimate
                                 : excuse)
-                .thenCompose(ruling -> secondCopy(journal, request, planned, ruling, keys)
+                .thenCompose(ruling -> secondCopy(journal, request, planned, ruling, keys, cost)
                         .thenCompose(cheaper -> cheaper.filter(
                                         copy -> blockers.apply(copy.planned()).isEmpty())
                                 .map(CompletableFuture::<Admission>completedFuture)
-                                .orElseGet(() -> concludeForTheWorst(journal, request, planned, ruling, keys))));
+                                .orElseGet(() -> concludeForTheWorst(journal, request, planned, ruling, keys, cost))));
     }
 
     /** Views that were kept fresh until one write came, and a change that was admitted, are not refused on a guess of their upkeep. */
@@ -491,7 +530,12 @@ public final class Admissions {
 
     /** A budget must also hold the {@link BulkFallback} of a patch that may need one. If it holds only that, the patch is not tried. */
     private CompletableFuture<Admission> concludeForTheWorst(
-            Journal journal, PlanRequest request, PlannedChange planned, Ruling patching, KeyCounter keys) {
+            Journal journal,
+            PlanRequest request,
+            PlannedChange planned,
+            Ruling patching,
+            KeyCounter keys,
+            SourceFillCost cost) {
         Budget budget = budgetOf(request);
         Plan patch = planned.plan();
         Optional<Plan> fallback = Optional.of(patch)
@@ -509,9 +553,9 @@ public final class Admissions {
         }
         Plan bulk =
                 fallback.get().withObstacle(Set.of(ChangeClass.GREEN), "its budget has no room to try a patch first");
-        return rule(candidate(journal, bulk, budget, keys), Look.CLOSE, Duration.ZERO)
+        return rule(candidate(journal, bulk, budget, keys).with(cost), Look.CLOSE, Duration.ZERO)
                 .thenCompose(copying -> {
-                    Ruling worst = patching.fallingBackOn(copying, budget);
+                    Ruling worst = patching.fallingBackOn(copying, cost, budget);
                     return !worst.objections.isEmpty()
                                     && copying.objections.isEmpty()
                                     && saferThan(bulk, journal, request).isEmpty()
@@ -532,7 +576,12 @@ public final class Admissions {
      * another plan and another survey, so it is tried only where there is time to gain.
      */
     private CompletableFuture<Optional<Admission.Admitted>> secondCopy(
-            Journal journal, PlanRequest request, PlannedChange planned, Ruling patching, KeyCounter keys) {
+            Journal journal,
+            PlanRequest request,
+            PlannedChange planned,
+            Ruling patching,
+            KeyCounter keys,
+            SourceFillCost cost) {
         Estimate patches = patching.forecast.estimate();
         if (patching.secondsLostToPatches < SECONDS_WORTH_A_SECOND_PLAN + patches.seconds() / 5) {
             return CompletableFuture.completedFuture(Optional.empty());
@@ -545,7 +594,11 @@ public final class Admissions {
                         sources,
                         each -> term.ledger().setAside().plan(each, journal, sources, request.options()))
                 .withObstacle(Set.of(ChangeClass.GREEN), "so many rows differ that a patch would take longer");
-        return rule(candidate(journal, plan, budgetToJudge(journal, request), keys), Look.CLOSE, Duration.ZERO)
+        return rule(
+                        candidate(journal, plan, budgetToJudge(journal, request), keys)
+                                .with(cost),
+                        Look.CLOSE,
+                        Duration.ZERO)
                 .thenApply(ruling -> Optional.of(ruling.forecast)
                         .filter(copy -> ruling.objections.isEmpty()
                                 && copy.estimate().seconds() < patches.seconds()
@@ -627,7 +680,8 @@ public final class Admissions {
                 Speed.learntFrom(
                         journal.history().reports(), term.shape(), term.loop().cores()),
                 keys,
-                List.of());
+                List.of(),
+                SourceFillCost.NONE);
     }
 
     private CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {
@@ -738,11 +792,12 @@ public final class Admissions {
                 candidate.budget,
                 timer);
         Forecast forecast = model.forecast();
-        List<Judge.Objection> objections = Judge.objections(forecast, candidate.budget, observed.freeDiskBytes());
+        List<Judge.Objection> objections = Judge.objections(
+                candidate.fills.addedTo(forecast, candidate.budget), candidate.budget, observed.freeDiskBytes());
         return new Ruling(
                 forecast,
                 objections,
-                objections.isEmpty() ? List.of() : Remedies.of(model, candidate.budget),
+                objections.isEmpty() ? List.of() : Remedies.of(model, candidate.fills, candidate.budget),
                 model.secondsLostToPatches(),
                 model.scansWanted(),
                 model.scansWanted().isEmpty()

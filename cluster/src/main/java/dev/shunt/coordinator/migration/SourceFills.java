@@ -1,7 +1,6 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.ColumnFill;
-import dev.shunt.admin.Problem;
 import dev.shunt.change.Budget;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.MigrationReport;
@@ -11,7 +10,6 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.Forecast;
-import dev.shunt.estimate.Judge;
 import dev.shunt.estimate.OriginSpeed;
 import dev.shunt.estimate.SourceFillCost;
 import dev.shunt.estimate.sample.Depth;
@@ -19,6 +17,7 @@ import dev.shunt.ledger.FilledColumns;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
 /** Makes the {@link FilledColumns} a part of their migration: of its plan and estimate, and of what its swap waits for. */
@@ -41,16 +41,11 @@ final class SourceFills {
         this.term = term;
     }
 
-    /** Judges a change again, with what sources would have to do for it. The views of a rebuild are not kept waiting for that. */
-    CompletableFuture<Admission> include(Admission admission, Journal journal, Budget budget, Surveyor surveyor) {
-        if (!(admission instanceof Admission.Admitted(PlannedChange planned, Forecast alone))
-                || planned.plan().rebuild().isPresent()) {
-            return CompletableFuture.completedFuture(admission);
-        }
-        Plan plan = withFills(planned.plan(), journal.live().catalog());
-        List<Catalog.Writable> tables = FilledColumns.of(plan, journal.live().catalog());
+    /** What sources would have to do for a plan. The views of a rebuild are not kept waiting for that. */
+    CompletableFuture<SourceFillCost> costOf(Plan plan, Catalog live, Budget budget, Surveyor surveyor) {
+        List<Catalog.Writable> tables = FilledColumns.of(withFills(plan, live), live);
         if (tables.isEmpty()) {
-            return CompletableFuture.completedFuture(admission);
+            return CompletableFuture.completedFuture(SourceFillCost.NONE);
         }
         List<StoreId> stores = tables.stream().map(table -> table.store().id()).toList();
         return CompletableFuture.completedFuture(
@@ -64,43 +59,73 @@ final class SourceFills {
                                         SqlState.CLUSTER_UNAVAILABLE,
                                         "some shards give no samples, so the budget cannot be judged");
                             }
-                            Forecast forecast = alone;
-                            for (Catalog.Writable table : tables) {
-                                forecast = SourceFillCost.addedTo(
-                                        forecast,
-                                        table,
-                                        survey.observations(),
-                                        origins.get(table),
-                                        budget.cpuShare().orElse(1.0));
-                            }
-                            List<Judge.Objection> objections = Judge.objections(
-                                    forecast, budget, survey.observations().freeDiskBytes());
-                            return objections.isEmpty()
-                                    ? new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), forecast)
-                                    : new Admission.Refused(
-                                            new Problem(Problem.Kind.REFUSED, Judge.explain(objections, List.of())));
+                            return new SourceFillCost(tables.stream()
+                                    .map(table ->
+                                            new SourceFillCost.Fill(table, survey.observations(), origins.get(table)))
+                                    .toList());
                         },
                         term.loop());
+    }
+
+    /** For a change that has been judged with this cost. */
+    Admission addTo(Admission admission, SourceFillCost cost, Budget budget, GraphVersion live) {
+        if (!(admission instanceof Admission.Admitted(PlannedChange planned, Forecast alone))) {
+            return admission;
+        }
+        // A source that has begun to stream since it was asked has not been priced.
+        Plan plan = withFills(
+                planned.plan(),
+                live.catalog(),
+                table -> cost.fills().stream()
+                        .anyMatch(fill -> fill.table().definition().name().equals(table)));
+        return plan.tables().equals(planned.plan().tables())
+                ? admission
+                : new Admission.Admitted(planned.carriedOutBy(plan, live), cost.addedTo(alone, budget));
     }
 
     private Map<Catalog.Writable, OriginSpeed> timeOrigins(List<Catalog.Writable> tables) {
         return tables.stream().collect(Collectors.toMap(table -> table, term.sources()::timeOrigin));
     }
 
+    /** The same plan, whose lines say what becomes of the columns that it adds to sources' tables. */
     Plan withFills(Plan plan, Catalog live) {
+        return withFills(plan, live, _ -> plan.rebuild().isEmpty());
+    }
+
+    private Plan withFills(Plan plan, Catalog live, Predicate<String> mayBeFilled) {
         return plan.withTables(plan.tables().stream()
                 .map(change -> FilledColumns.widened(
                                 change.name(), live, plan.next().catalog())
-                        .flatMap(table -> term.sources().fillerOf(table))
-                        .map(source -> new TableChange(
-                                change.name(),
-                                change.action(),
-                                ChangeClass.BACKFILL,
-                                "its source fills the new columns out of sight, while its stream goes on",
-                                "only the origin has their values",
-                                List.of("source " + source)))
+                        .map(table -> describe(change, table, mayBeFilled.test(change.name())))
                         .orElse(change))
                 .toList());
+    }
+
+    private TableChange describe(TableChange change, Catalog.Writable widened, boolean mayWait) {
+        String expired = term.sources().declared().values().stream()
+                .filter(spec -> spec.tables().containsKey(change.name()))
+                .flatMap(spec -> spec.kafka().stream())
+                .map(kafka -> "; rows whose records have expired from the topic get NULL, or the default"
+                        + (kafka.followsOnlyTopics() ? "" : ", and stop the source unless the origin has that too"))
+                .findFirst()
+                .orElse("");
+        return term.sources()
+                .fillerOf(widened)
+                .filter(_ -> mayWait)
+                .map(source -> new TableChange(
+                        change.name(),
+                        change.action(),
+                        ChangeClass.BACKFILL,
+                        "its source fills the new columns out of sight, while its stream goes on" + expired,
+                        "only the origin has their values",
+                        List.of("source " + source)))
+                .orElseGet(() -> new TableChange(
+                        change.name(),
+                        change.action(),
+                        change.changeClass(),
+                        change.reason() + expired,
+                        change.obstacle(),
+                        change.readsFrom()));
     }
 
     void review(Journal journal) {

@@ -18,7 +18,7 @@ import java.util.Optional;
 import java.util.function.Supplier;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 
-/** By key, what a topic's records so far say of some of its table's columns. It stops the run at a row for which they do not. */
+/** By key, what a topic's records so far say of some of its table's columns. It stops the run at a row for which they do not, unless its records have expired. */
 final class NewValues implements UnfilledRows, AutoCloseable {
     private static final byte[] UNKNOWN = {};
     private static final byte[] WRITTEN = RowCodec.encode(new Object[0]);
@@ -31,10 +31,14 @@ final class NewValues implements UnfilledRows, AutoCloseable {
     private final RecordDecoder decoder;
     private final RowIds rowIds;
     private final boolean isCompacted;
+    private final boolean followsOrigin;
     /** Present if the source follows Debezium's origin. */
     private final Optional<SnapshotReport.Span> snapshot;
 
     private final Map<Integer, Repeats> repeats = new HashMap<>();
+
+    private boolean hasExpiredRecords;
+    private boolean hasLeftARow;
 
     NewValues(
             SourceSpec.Kafka spec,
@@ -49,7 +53,8 @@ final class NewValues implements UnfilledRows, AutoCloseable {
         this.columns = columns;
         values = scratch.get();
         latest = new LatestRecords(scratch.get());
-        absent = new AbsentFields(target, topic.name(), true, !spec.followsOnlyTopics());
+        followsOrigin = !spec.followsOnlyTopics();
+        absent = new AbsentFields(target, topic.name(), true, followsOrigin);
         decoder = new RecordDecoder(spec, target, absent, false);
         rowIds = new RowIds(topic.name(), topic.id());
         snapshot = position.origin().flatMap(origin -> origin.snapshots().complete());
@@ -84,14 +89,19 @@ final class NewValues implements UnfilledRows, AutoCloseable {
         }
     }
 
-    /** For when it has taken all the records that the table has. */
-    void endReading() {
+    /** For when it has taken all the records that the table has. If others have expired, a row without a record keeps what it has. */
+    void endReading(boolean othersHaveExpired) {
+        hasExpiredRecords = othersHaveExpired;
         absent.endReading();
     }
 
     /** See {@link AbsentFields#doubt}. */
     Optional<Doubt> doubt() {
-        return absent.doubt();
+        return absent.doubt()
+                .or(() -> Optional.<Doubt>of(new Doubt.OfNulls(
+                                "the records of some rows of %s have expired, so nothing tells their %s"
+                                        .formatted(target.name(), String.join(", ", target.namesAt(columns)))))
+                        .filter(_ -> hasLeftARow && followsOrigin));
     }
 
     @Override
@@ -102,7 +112,10 @@ final class NewValues implements UnfilledRows, AutoCloseable {
     @Override
     public Object[] complete(Object[] row) {
         byte[] known = values.get(target.delete(row).key());
-        if (known == null || known.length == 0) {
+        if (known == null && hasExpiredRecords) {
+            hasLeftARow = true;
+            return row;
+        } else if (known == null || known.length == 0) {
             throw Halt.stopped("the topic does not tell the new columns of every row of " + target.name());
         }
         Object[] completed = row.clone();

@@ -28,6 +28,7 @@ final class Replay implements AutoCloseable {
     private final Optional<Offsets.Topic> before;
     private final List<String> added;
     private final List<String> widened;
+    private final boolean mayLackThem;
     private final TopicAdmin.Cleanup cleanup;
     /** By key, why a row could not be written. That stops the source at the end, unless a later record has the whole row. */
     private Optional<ScratchMap> lacking = Optional.empty();
@@ -37,6 +38,7 @@ final class Replay implements AutoCloseable {
     /**
      * @param before how far the old rows had got in this very topic
      * @param added the columns that the old rows were never given
+     * @param mayLackThem whether records have expired, so that their rows keep those columns' defaults
      */
     Replay(
             Sink sink,
@@ -44,6 +46,7 @@ final class Replay implements AutoCloseable {
             RowWriter writer,
             Optional<Offsets.Topic> before,
             List<String> added,
+            boolean mayLackThem,
             TopicAdmin.Cleanup cleanup) {
         this.sink = sink;
         this.target = target;
@@ -51,6 +54,7 @@ final class Replay implements AutoCloseable {
         this.before = before;
         widened = sink.widenedColumns(target);
         this.added = Lists.concatenate(added, widened);
+        this.mayLackThem = mayLackThem;
         this.cleanup = cleanup;
         hasGap = before.isEmpty();
     }
@@ -120,7 +124,7 @@ final class Replay implements AutoCloseable {
     private void judgeRowWithoutRecord(Object[] row) {
         List<String> doubtful = added.stream()
                 .filter(column ->
-                        !widened.contains(column) || row[target.columnNames().indexOf(column)] != null)
+                        widened.contains(column) ? row[target.columnNames().indexOf(column)] != null : !mayLackThem)
                 .toList();
         if (!doubtful.isEmpty()) {
             sink.reject(

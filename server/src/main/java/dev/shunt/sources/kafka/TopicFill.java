@@ -28,12 +28,14 @@ import org.apache.kafka.common.TopicPartition;
 final class TopicFill implements AutoCloseable {
     private static final Duration STEP = Duration.ofMillis(400);
     private static final Duration POLL = Duration.ofMillis(100);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
 
     private final Sink sink;
     private final Target target;
     private final Consumer<byte[], byte[]> consumer;
     private final NewValues values;
     private final boolean isInSight;
+    private final boolean mayExpire;
     private Optional<RowCursor> rows = Optional.empty();
     private long alignedAtMillis;
     private boolean hasWrittenAll;
@@ -43,8 +45,10 @@ final class TopicFill implements AutoCloseable {
         this.sink = sink;
         this.target = target;
         Offsets.Topic topic = position.tables().get(target.id());
-        boolean isCompacted =
-                !topic.next().isEmpty() && admin.cleanupOf(topic.name()).compacts();
+        Optional<TopicAdmin.Cleanup> cleanup =
+                Optional.of(topic).filter(read -> !read.next().isEmpty()).map(read -> admin.cleanupOf(read.name()));
+        boolean isCompacted = cleanup.filter(TopicAdmin.Cleanup::compacts).isPresent();
+        mayExpire = cleanup.filter(policy -> !policy.keepsEveryKey()).isPresent();
         consumer = Consumers.open(spec, sink.name() + "-fill");
         List<Integer> widened = sink.widenedColumns(target).stream()
                 .map(target.columnNames()::indexOf)
@@ -74,11 +78,17 @@ final class TopicFill implements AutoCloseable {
         } else if (rows.isPresent()) {
             write(rows.get(), until, position, isProved);
         } else if (readUpTo(position.tables().get(target.id()), until)) {
-            values.endReading();
+            values.endReading(!isInSight && hasExpiredRecords());
             rows = Optional.of(sink.scanToFill(target, values));
             alignedAtMillis = System.currentTimeMillis();
             count = 0;
         }
+    }
+
+    private boolean hasExpiredRecords() {
+        return mayExpire
+                && consumer.beginningOffsets(consumer.assignment(), PATIENCE).values().stream()
+                        .anyMatch(offset -> offset > 0);
     }
 
     private void write(RowCursor table, long until, Offsets position, BiPredicate<Target, Doubt> isProved) {

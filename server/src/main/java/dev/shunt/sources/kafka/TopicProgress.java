@@ -82,8 +82,8 @@ final class TopicProgress {
     }
 
     /** See {@link Replay#Replay}. */
-    void replayOver(Optional<Offsets.Topic> before, List<String> added) {
-        replay = Optional.of(new Replay(sink, target, writer, before, added, cleanup));
+    void replayOver(Optional<Offsets.Topic> before, List<String> added, boolean mayLackThem) {
+        replay = Optional.of(new Replay(sink, target, writer, before, added, mayLackThem, cleanup));
     }
 
     void finishReplay() {

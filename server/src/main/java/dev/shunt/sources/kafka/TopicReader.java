@@ -81,7 +81,9 @@ final class TopicReader {
             KafkaReader.requireNoRows(sink, target, topic);
         }
         List<String> added = start.next().isEmpty() ? List.of() : sink.addedColumns(target);
-        if (!added.isEmpty() && !cleanup.keepsEveryKey() && hasLostItsBeginning(topic)) {
+        boolean lacksExpired = !added.isEmpty() && !cleanup.keepsEveryKey() && hasLostItsBeginning(topic);
+        // The rows of an earlier release are in doubt as a whole, and not only in a new column.
+        if (lacksExpired && sink.inheritedRows(target).isPresent()) {
             throw Halt.stopped(("topic %s no longer has its oldest records, so their rows cannot be given their %s;"
                             + " drop that again, or run shunt reset-source to fill it from the records that are left")
                     .formatted(topic, String.join(", ", added)));
@@ -96,6 +98,9 @@ final class TopicReader {
         List<String> lacking = Lists.concatenate(added, widened);
         if (!sink.record().wasReset() && (lacking.isEmpty() || fills.takes(target) || fills.takesRounded(target))) {
             return new TopicProgress(spec, sink, target, cleanup, start, holes);
+        }
+        if (lacksExpired) {
+            requireNoneLost(start);
         }
         replaying = true;
         sink.report(State.COPYING, "reading " + topic + " again", Optional.empty());
@@ -118,13 +123,34 @@ final class TopicReader {
             sink.overwrite(target);
         }
         var progress = new TopicProgress(spec, sink, target, cleanup, Offsets.Topic.unread(topic, start.id()), holes);
-        progress.replayOver(before, added);
+        progress.replayOver(before, added, lacksExpired);
         return progress;
     }
 
     private boolean hasLostItsBeginning(String topic) {
         return consumer.beginningOffsets(partitionsOf(topic), PATIENCE).values().stream()
                 .anyMatch(offset -> offset > 0);
+    }
+
+    /** Reading a topic again from what is left of it would pass over records that expired unread. */
+    private void requireNoneLost(Offsets.Topic read) {
+        var lost = new HashMap<TopicPartition, Long>();
+        consumer.beginningOffsets(partitionsOf(read.name()), PATIENCE).forEach((partition, first) -> {
+            long next = read.next().getOrDefault(partition.partition(), 0L);
+            if (next < first) {
+                lost.put(partition, next);
+            }
+        });
+        if (!lost.isEmpty()) {
+            throw lossOf(lost);
+        }
+    }
+
+    private static Halt lossOf(Map<TopicPartition, Long> offsets) {
+        return Halt.untilReset(
+                offsets.keySet().stream().map(TopicPartition::topic).toList(),
+                "Kafka no longer has the offsets %s, so records may be lost; shunt reset-source reads what is left"
+                        .formatted(offsets));
     }
 
     /** Ends only by throwing. */
@@ -268,11 +294,7 @@ final class TopicReader {
         } catch (OffsetOutOfRangeException e) {
             requireSameTopics();
             commit();
-            throw Halt.untilReset(
-                    e.partitions().stream().map(TopicPartition::topic).toList(),
-                    ("Kafka no longer has the offsets %s, so records may be lost;"
-                                    + " shunt reset-source reads what is left")
-                            .formatted(e.offsetOutOfRangePartitions()));
+            throw lossOf(e.offsetOutOfRangePartitions());
         }
     }
 
