@@ -3,9 +3,11 @@ package dev.shunt.sources;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.Declarations;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.SourceApi.MergeDeclarations;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.algebra.SourceFile;
@@ -124,6 +126,28 @@ class SourceSplitIT {
         }
         assertThat(rig.admin.follow(hold, _ -> {}).phase()).isEqualTo(Phase.HELD);
         assertThat(rig.query("SELECT * FROM people, held.people h")).containsExactly(List.of("100", "70"));
+    }
+
+    @Test
+    void theSameFolderAttachesInMidCopyAndIsNotInConflictWithItsOwnTables() throws SQLException {
+        String graph = PROFILES + "CREATE VIEW people AS SELECT count(*) AS n FROM profiles;";
+        Map<String, String> base = new Declarations(shop("users"), Map.of()).fingerprints();
+        MigrationReport begun;
+        try (var _ = lockProfiles()) {
+            begun = begin(graph, shop("profiles"));
+            awaitTheCopy();
+
+            assertThat(begin(graph, shop("profiles")).id()).isEqualTo(begun.id());
+            var again = new MergeDeclarations(
+                    new Declarations(shop("profiles"), Map.of()),
+                    Optional.of(base),
+                    false,
+                    List.of(),
+                    false,
+                    System.getProperty("user.name"));
+            assertThat(rig.admin.mergeDeclarations(again).problem()).isEmpty();
+        }
+        requireLive(begun, "70");
     }
 
     @Test

@@ -44,6 +44,11 @@ public record DeclarationMerge(Journal journal, Declarations live, MergeDeclarat
             return Optional.empty();
         }
         Optional<MigrationReport> last = lastToEdit(edit.label(), journal);
+        if (last.filter(report -> report.author().equals(request.author()) && Preparation.wasOne(report, journal))
+                .isPresent()) {
+            // No base has what was declared on the way to the author's own declaration.
+            return Optional.empty();
+        }
         Optional<String> why;
         if (inBase(edit).isPresent()) {
             why = Optional.of("You and somebody else have both edited %s.%s"

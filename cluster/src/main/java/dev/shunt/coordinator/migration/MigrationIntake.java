@@ -1,5 +1,7 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.admin.DeclarationEdit;
+import dev.shunt.admin.Declarations;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.MigrationApi.ApplyReply;
@@ -55,7 +57,7 @@ public final class MigrationIntake {
             return first.get();
         }
         Journal journal = term.state().journal();
-        String fingerprint = fingerprintOf(request);
+        String fingerprint = fingerprintOf(request.plan());
         // An earlier request of its author's may yet be queued behind the migration that this one would attach to.
         Optional<ApplyReply> known = underWay.answeredOf(request.author()).isDone()
                 ? find(request, fingerprint, journal)
@@ -260,7 +262,23 @@ public final class MigrationIntake {
                 .or(() -> unfinished(journal).entrySet().stream()
                         .filter(each -> each.getValue().fingerprint().equals(fingerprint))
                         .map(each -> attach(request, each.getKey(), each.getValue(), journal))
+                        .findFirst())
+                .or(() -> journal.queue().entries().stream()
+                        .filter(entry -> isWhatRemainsOf(entry, request, journal))
+                        .map(entry -> attach(request, entry.id(), entry.submission(), journal))
                         .findFirst());
+    }
+
+    /** Once a {@link Preparation} is live, the same folder needs other edits to get to the same sources. */
+    private boolean isWhatRemainsOf(QueuedMigration entry, ApplyRequest request, Journal journal) {
+        if (Preparation.endedFor(entry, journal).isEmpty()) {
+            return false;
+        }
+        Declarations live = new DeclarationPlanning(term).live();
+        List<DeclarationEdit> first = entry.request().declarationEdits();
+        return live.with(first).equals(live.with(request.plan().declarationEdits()))
+                && fingerprintOf(request.plan().declaring(first))
+                        .equals(entry.submission().fingerprint());
     }
 
     private Optional<ApplyReply> findByToken(ApplyRequest request, Journal journal) {
@@ -326,15 +344,15 @@ public final class MigrationIntake {
                 term.loop().wallMillis());
     }
 
-    private static String fingerprintOf(ApplyRequest request) {
+    private static String fingerprintOf(MigrationApi.PlanRequest plan) {
         List<Object> definitions = List.of(
-                request.plan().sources().stream()
+                plan.sources().stream()
                         .sorted(Comparator.comparing(SourceFile::path))
                         .toList(),
-                request.plan().options().rebuilt().isPresent()
-                        ? request.plan().options().rebuilt().get()
-                        : request.plan().edits().map(Edits::definitions).orElse(List.of()));
-        return Expectation.fingerprintOf(Stream.concat(definitions.stream(), request.plan().declarations().stream())
+                plan.options().rebuilt().isPresent()
+                        ? plan.options().rebuilt().get()
+                        : plan.edits().map(Edits::definitions).orElse(List.of()));
+        return Expectation.fingerprintOf(Stream.concat(definitions.stream(), plan.declarations().stream())
                 .toList());
     }
 

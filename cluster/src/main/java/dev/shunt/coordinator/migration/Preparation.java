@@ -31,6 +31,8 @@ import java.util.stream.Stream;
  * away, so the live views and the tables that they read go on as they are. See {@link SourceCopies}.
  */
 record Preparation(PlannedChange planned, PlanRequest request, GraphVersion live, Declarations declared) {
+    private static final String END_OF_TOKEN = "/preparation";
+
     /** Why the source cannot copy this table ahead of the change, in words that complete "as ...". */
     Optional<String> obstacleTo(String source, String table) {
         if (request.options().hold()) {
@@ -147,12 +149,19 @@ record Preparation(PlannedChange planned, PlanRequest request, GraphVersion live
     }
 
     private static String tokenFor(QueuedMigration entry) {
-        return entry.submission().token() + "/preparation";
+        return entry.submission().token() + END_OF_TOKEN;
     }
 
     static boolean isRunningFor(QueuedMigration entry, Journal journal) {
         return journal.running().stream()
                 .anyMatch(other -> other.migration().submission().token().equals(tokenFor(entry)));
+    }
+
+    static boolean wasOne(MigrationReport report, Journal journal) {
+        return journal.history()
+                .find(report.id())
+                .filter(ended -> ended.token().endsWith(END_OF_TOKEN))
+                .isPresent();
     }
 
     /** That of this entry, once it has ended. */
