@@ -21,9 +21,10 @@ it replaced at 1.7 to 16, on a node that was keeping up. One write changes sever
 |---|--:|---|
 | The count as it was | 1.1 to 1.6 | Refused |
 | Scale both by the measured load; leave out the inputs of patches, which end at the swap | 1.6 to 1.9 | Refused at 1.33 of the cluster |
-| Let up to twice the old state cost the measured load. In the hopeful count, changes of different stores reach the same rows | 1.5 | Admitted at 0.48 |
+| Let up to twice the old state cost the measured load. In the hopeful count, changes of different stores reach the same rows | 0.4 to 2.1 | Admitted in 3 of 3, at 0.14 to 0.82 |
 
-We had guessed that counting both sides alike would give a ratio near 1. It does not, as the new join has more lookups, and each is charged in full.
+We had guessed that counting both sides alike would give a ratio near 1. It does not: a filter on a made-up lookup lets through 1,000 rows in one sample and 24,000 in the next.
+At full load a refusal takes a ratio of about 2.6.
 Scaling all new state by the error of the old was rejected: a costly new view would slip in beside an edit. So what exceeds twice the old state is priced by its count.
 
 **Cost.** An edit that truly doubles the upkeep of most of a busy graph is admitted, and writers then wait. The expected load that `plan` shows, and what `--cpu-share` is judged by, are still the unscaled count.

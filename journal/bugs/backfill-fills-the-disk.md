@@ -54,6 +54,10 @@ sample misses: 1.2M rows were estimated and 10M were due. On a disk of 700 MB, w
 for nodes that only follow, and large merges leave it too. Admission and the reservation allow for the gap, so that writers cannot push an admitted change over the mark.
 A better estimate would not do: any sample misses some key.
 
-**Tests.** `LeaderStateTest.aBackfillStopsWhileWritersStillHaveRoom`, `FullDiskTest.andBeforeItHasTakenTheRoomOfWriters`.
+That alone still stopped writers for 2.9 s on one node and 8.1 s on three, with 386 MB free. The reservation fell only with checkpoints, so files that none held yet counted twice.
+Nodes now report what their running backfills have written, from feature level 6, and `DiskReservations` takes that off. The longest wait was then 0.3 s on one node and 0.4 s on three.
+`FullDisks` counts those files too: a small node that led no shard stopped writers for 10.4 s without that, and 0.4 s with it. It still fell to 255 MB free, as it takes what was already written.
+
+**Tests.** `LeaderStateTest.aBackfillStopsWhileWritersStillHaveRoom`, `FullDiskTest.andBeforeItHasTakenTheRoomOfWriters` and the two cases after it.
 
 **Cost.** A large change, or the way back from a rebuild, needs more free disk.

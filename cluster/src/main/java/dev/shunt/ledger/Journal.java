@@ -177,6 +177,14 @@ public record Journal(
                                 live.dataflow(), each.rebase().transitionOver(live.dataflow()))));
     }
 
+    /** The disk that the migrations which are building were promised on each node. */
+    public long promisedDiskBytes() {
+        return filling().stream()
+                .filter(current -> !current.progress().finished())
+                .mapToLong(current -> current.migration().reservedDiskBytes())
+                .sum();
+    }
+
     /** The disk that the running migrations were promised on a node, and have not used yet. */
     public long reservedDiskBytes(NodeId node) {
         return filling().stream()

@@ -163,6 +163,7 @@ public interface ToWorker {
      * @param cold whether this process has neither led a shard nor warmed up
      * @param wallMillis this node's time of day, if the probe told the coordinator's clock
      * @param lockHolders the open transactions that have asked for locks
+     * @param backfillBytes of the files that this node's running backfills have written
      */
     record Report(
             long incarnation,
@@ -184,7 +185,8 @@ public interface ToWorker {
             boolean stopping,
             boolean cold,
             @Since(Lease.LEVEL) Optional<Long> wallMillis,
-            @Since(5) Optional<List<Long>> lockHolders) {}
+            @Since(5) Optional<List<Long>> lockHolders,
+            @Since(6) Optional<Long> backfillBytes) {}
 
     /** It concerns only the gateway, as the node counts as down in all other respects. */
     record RelayedProbe(NodeId coordinator, NodeId to, Probe probe) {

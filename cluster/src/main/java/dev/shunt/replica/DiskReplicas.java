@@ -226,6 +226,11 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
                 replicas.values().stream().anyMatch(Replica::awaitsSeal));
     }
 
+    @Override
+    public long backfillBytes() {
+        return resources.states().backfillBytes().get();
+    }
+
     /** Of the runs that are unsaved or pinned. It takes no lock. */
     public long heapBytes() {
         StateResources states = resources.states();

@@ -73,6 +73,9 @@ public interface ShardReplicas {
 
     Pressure pressure();
 
+    /** Of the files that this node's running backfills have written. */
+    long backfillBytes();
+
     /**
      * @param holders the nodes, this one included, that now hold it; a follower that fails or is late is left out
      * @param runs lists all the checkpoint's runs

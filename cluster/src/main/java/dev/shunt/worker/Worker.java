@@ -38,6 +38,8 @@ public final class Worker {
 
         List<Long> openLoads();
 
+        int featureLevel();
+
         /** Empty below feature level 5. */
         default Optional<List<Long>> lockHolders() {
             return Optional.empty();
@@ -226,7 +228,8 @@ public final class Worker {
                 stop.isPresent(),
                 !coldStart.isOver(),
                 probe.clockNanos().map(_ -> threads.loop().wallMillis()),
-                readers.lockHolders());
+                readers.lockHolders(),
+                Optional.of(replicas.backfillBytes()).filter(_ -> readers.featureLevel() >= 6));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

@@ -58,6 +58,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -94,6 +95,7 @@ public final class EventDrivenGateway implements Worker.Readers {
     private final EventLoop loop;
     private final Transport transport;
     private final CoordinatorLink coordinator;
+    private final IntSupplier featureLevel;
     private final Pins pins = new Pins();
     private final Map<LayoutCache.Name, VersionLayout> layouts = new HashMap<>();
     private final SortedSet<Long> open = new TreeSet<>();
@@ -102,7 +104,9 @@ public final class EventDrivenGateway implements Worker.Readers {
     private VersionLayout lastLayout = VersionLayout.NONE;
     private long lastSequence;
 
-    public EventDrivenGateway(long incarnation, EventLoop loop, Transport transport, LoadFiles loadFiles) {
+    public EventDrivenGateway(
+            long incarnation, EventLoop loop, Transport transport, LoadFiles loadFiles, IntSupplier featureLevel) {
+        this.featureLevel = featureLevel;
         this.incarnation = incarnation;
         this.loop = loop;
         this.transport = transport;
@@ -119,6 +123,11 @@ public final class EventDrivenGateway implements Worker.Readers {
     @Override
     public Retention retention() {
         return pins.retention();
+    }
+
+    @Override
+    public int featureLevel() {
+        return featureLevel.getAsInt();
     }
 
     @Override

@@ -110,6 +110,46 @@ class FullDiskTest {
     }
 
     @Test
+    void writersAreNotStoppedForReservedRoomThatABackfillHasTakenButNotSavedYet() {
+        cluster.traffic.stop();
+        rehearsal.world.runFor(ofSeconds(5));
+        rehearsal.enlargeSamples(_ -> true, 1e6);
+        var slowly = new PlanOptions(false, false, true, Optional.of(Budget.UNLIMITED.withShare(1e-7)));
+        assertThat(rehearsal.await(cluster.operator.begin(Change.GREEN.target(), slowly)))
+                .isPresent();
+        long reserved = rehearsal.migration().reservedDiskBytes();
+        cluster.disk(cluster.nodes().getLast()).reportFree(StateResources.LEAST_FREE_DISK_BYTES + reserved / 2);
+        rehearsal.world.runFor(ofSeconds(1));
+        long committed = cluster.log.witness().committed().position();
+        var _ = rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1)));
+        rehearsal.world.runFor(ofSeconds(1));
+        assertThat(cluster.log.witness().committed().position()).isEqualTo(committed);
+
+        cluster.nodes().forEach(node -> cluster.disk(node).reportBackfills(reserved / 4));
+        var _ = rehearsal.write(List.of(new Put("orders", 1_001, List.of(1, 90, 2), 1)));
+        rehearsal.world.runFor(ofSeconds(2));
+
+        assertThat(cluster.log.witness().committed().position()).isGreaterThan(committed);
+    }
+
+    @Test
+    void filesThatNoCheckpointHoldsYetAreReasonEnoughToRollBack() {
+        cluster.traffic.stop();
+        rehearsal.world.runFor(ofSeconds(5));
+        var slowly = new PlanOptions(false, false, true, Optional.of(Budget.UNLIMITED.withShare(1e-7)));
+        assertThat(rehearsal.await(cluster.operator.begin(Change.GREEN.target(), slowly)))
+                .isPresent();
+        cluster.audits.migrations().cancelling(rehearsal.migration().id());
+
+        cluster.disk(cluster.nodes().getFirst()).reportBackfills(1L << 30);
+        cluster.disk(cluster.nodes().getLast()).reportFree(StateResources.LEAST_FREE_DISK_BYTES + (64 << 20));
+        rehearsal.world.runFor(ofSeconds(15));
+
+        assertThat(cluster.state().journal().history().reports().getLast().detail())
+                .contains("too full");
+    }
+
+    @Test
     void aViewWhoseRebuildFillsTheDiskFailsAndSaysWhyUntilThereIsRoom() {
         cluster.traffic.stop();
         rehearsal.world.runFor(ofSeconds(5));

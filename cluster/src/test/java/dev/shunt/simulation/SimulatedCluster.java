@@ -228,7 +228,8 @@ final class SimulatedCluster implements Observer {
         var relaying = new RelayingTransport(transport, () -> state().shape().orElse(setup.shape()));
         var loadFiles = new LoadFiles(
                 relaying, new SimulatedLoadDisk(world, () -> weather, disk(node), log::witness), background);
-        var gateway = new EventDrivenGateway(process.incarnation(), process.newThread(), relaying, loadFiles);
+        var gateway = new EventDrivenGateway(
+                process.incarnation(), process.newThread(), relaying, loadFiles, () -> shape().featureLevel());
         var threads = new Worker.Threads(
                 process.newThread(),
                 process.newPool(setup.slowestTask()),

@@ -117,7 +117,8 @@ final class FullDisks {
 
     /** A node stops its own backfills there. But it also takes the files of the shards that it follows, whose leaders may have more room. */
     private boolean nearlyFills(RunningMigration current, NodeId node) {
-        return freeBytes(node) < StateResources.LEAST_FREE_BESIDE_BUILDS && savedBytes(current, node) > NOTABLE_BYTES;
+        return freeBytes(node) < StateResources.LEAST_FREE_BESIDE_BUILDS
+                && Math.max(savedBytes(current, node), roster.backfillBytesOfANode()) > NOTABLE_BYTES;
     }
 
     private void rollBack(RunningMigration current, NodeId node) {

@@ -72,6 +72,7 @@ public final class Roster {
     private final Set<NodeId> missed = new HashSet<>();
 
     private final Map<NodeId, Told> told = new HashMap<>();
+    private final DiskReservations reservations = new DiskReservations();
     private final SlowNodes slow = new SlowNodes();
     private final LateReports lateReports = new LateReports();
 
@@ -90,6 +91,7 @@ public final class Roster {
 
     public void heard(NodeId node, Report report, Duration askedAt) {
         Report before = up.put(node, report);
+        reservations.heard(term.state().journal().promisedDiskBytes(), backfillBytesOfANode());
         relayed.remove(node);
         if (missed.remove(node)) {
             returnedAt.put(node, term.loop().now());
@@ -340,9 +342,20 @@ public final class Roster {
     /** Whether any node would be short of room after {@code moreBytes}. */
     public boolean isDiskFull(long moreBytes) {
         Journal journal = term.state().journal();
+        long promised = journal.promisedDiskBytes();
         return up.entrySet().stream()
                 .anyMatch(node -> node.getValue().pressure().freeDiskBytes()
-                        < Pressure.LEAST_FREE_DISK_BYTES + journal.reservedDiskBytes(node.getKey()) + moreBytes);
+                        < Pressure.LEAST_FREE_DISK_BYTES
+                                + reservations.unspentBytes(promised, journal.reservedDiskBytes(node.getKey()))
+                                + moreBytes);
+    }
+
+    /** What running backfills have written to an average node, with the copies of other nodes' files. */
+    public long backfillBytesOfANode() {
+        long written = up.values().stream()
+                .mapToLong(report -> report.backfillBytes().orElse(0L))
+                .sum();
+        return written * term.shape().replicaCount() / Math.max(1, up.size());
     }
 
     public double unsavedPressure() {

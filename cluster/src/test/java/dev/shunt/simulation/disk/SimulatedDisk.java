@@ -17,6 +17,7 @@ public final class SimulatedDisk {
             new TreeMap<>(Comparator.comparingLong(LoadFile.Name::load).thenComparingInt(LoadFile.Name::number));
     private Set<ShardId> refused = Set.of();
     private boolean full;
+    private long backfillBytes;
     private long reportedFreeBytes = Long.MAX_VALUE;
     private boolean failsSaves;
     private Duration delay = Duration.ZERO;
@@ -59,6 +60,14 @@ public final class SimulatedDisk {
     /** Writes to it still succeed. */
     public void reportFree(long bytes) {
         reportedFreeBytes = bytes;
+    }
+
+    public void reportBackfills(long bytes) {
+        backfillBytes = bytes;
+    }
+
+    long backfillBytes() {
+        return backfillBytes;
     }
 
     /** While it does, no checkpoint of a shard that its node leads can be written. */

@@ -188,6 +188,11 @@ public final class SimulatedReplicas implements ShardReplicas {
                 led.values().stream().flatMap(List::stream).anyMatch(LedState::awaitsSeal));
     }
 
+    @Override
+    public long backfillBytes() {
+        return disk.backfillBytes();
+    }
+
     /** What the real replica does when it finds damage. */
     public void destroy(ShardId shard) {
         statesOf(shard).forEach(LedState::replace);

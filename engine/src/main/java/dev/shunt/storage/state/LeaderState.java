@@ -26,6 +26,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.BiPredicate;
+import java.util.function.LongConsumer;
 
 /**
  * A led shard. While one thread works on it as a {@link ShardState}, any other may call {@link #cut} and {@link #close}. It has no
@@ -133,22 +134,22 @@ public class LeaderState implements ShardState {
 
     @Override
     public RunStore runs() {
-        return openRuns(resources::checkRoomForTheLog, true);
+        return openRuns(resources::checkRoomForTheLog, _ -> {}, true);
     }
 
     @Override
     public RunStore backfillRuns() {
-        return openRuns(resources.checkOfRoomForWriters(), true);
+        return openRuns(resources.checkOfRoomForWriters(), resources.backfillBytes()::addAndGet, true);
     }
 
     @Override
     public RunStore temporaryRuns() {
-        return openRuns(resources.checkOfRoomForWriters(), false);
+        return openRuns(resources.checkOfRoomForWriters(), resources.backfillBytes()::addAndGet, false);
     }
 
-    private synchronized RunStore openRuns(CheckedFiles.Action checkRoom, boolean sendsAhead) {
+    private synchronized RunStore openRuns(CheckedFiles.Action checkRoom, LongConsumer onGrowth, boolean sendsAhead) {
         checkOpen();
-        var runs = new SpillingRuns(files, checkRoom, sendsAhead, openRuns::remove);
+        var runs = new SpillingRuns(files, checkRoom, onGrowth, sendsAhead, openRuns::remove);
         openRuns.add(runs);
         return runs;
     }

@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
+import java.util.function.LongConsumer;
 
 /** Keeps a run on the heap until it is large, and then writes it to a file of its own. */
 final class SpillingRuns implements RunStore {
@@ -23,15 +24,24 @@ final class SpillingRuns implements RunStore {
 
     private final FileMaker files;
     private final CheckedFiles.Action checkRoom;
+    private final LongConsumer onGrowth;
     private final boolean sendsAhead;
     private final Consumer<SpillingRuns> onClose;
     private final Pins pins = new Pins();
     private final Set<NewFile> unfinished = ConcurrentHashMap.newKeySet();
     private volatile boolean closed;
+    private long fileBytes;
 
-    SpillingRuns(FileMaker files, CheckedFiles.Action checkRoom, boolean sendsAhead, Consumer<SpillingRuns> onClose) {
+    /** @param onGrowth is told of the bytes that its files gain, and of their loss when it is closed */
+    SpillingRuns(
+            FileMaker files,
+            CheckedFiles.Action checkRoom,
+            LongConsumer onGrowth,
+            boolean sendsAhead,
+            Consumer<SpillingRuns> onClose) {
         this.files = files;
         this.checkRoom = checkRoom;
+        this.onGrowth = onGrowth;
         this.sendsAhead = sendsAhead;
         this.onClose = onClose;
     }
@@ -52,7 +62,9 @@ final class SpillingRuns implements RunStore {
                     return;
                 }
                 if (writer != null) {
+                    long before = file.size();
                     writer.add(more);
+                    grow(file.size() - before);
                     return;
                 }
                 batches.add(more);
@@ -64,6 +76,7 @@ final class SpillingRuns implements RunStore {
                     writer.begin(shape, work);
                     batches.forEach(writer::add);
                     batches.clear();
+                    grow(file.size());
                 }
             }
 
@@ -97,6 +110,13 @@ final class SpillingRuns implements RunStore {
         return file;
     }
 
+    private synchronized void grow(long bytes) {
+        if (!closed) {
+            fileBytes += bytes;
+            onGrowth.accept(bytes);
+        }
+    }
+
     private synchronized void finished(RunFile file) {
         if (sendsAhead && !closed) {
             var _ = files.sendAhead(file);
@@ -105,6 +125,7 @@ final class SpillingRuns implements RunStore {
 
     @Override
     public synchronized void close() {
+        grow(-fileBytes);
         closed = true;
         onClose.accept(this);
         try (pins) {

@@ -15,6 +15,7 @@ import java.util.function.LongSupplier;
  * @param mergingBytes what the merges under way may write
  * @param unsavedBytes of sealed runs on the heap that no file holds; only whoever schedules work can keep this in bounds
  * @param pinnedBytes of runs on the heap that only snapshots keep alive; only whoever holds those can
+ * @param backfillBytes of the files that running backfills have written
  */
 public record StateResources(
         Sizes sizes,
@@ -23,7 +24,8 @@ public record StateResources(
         LongSupplier freeDiskBytes,
         AtomicLong mergingBytes,
         AtomicLong unsavedBytes,
-        AtomicLong pinnedBytes) {
+        AtomicLong pinnedBytes,
+        AtomicLong backfillBytes) {
     /** Room for the log, a checkpoint and a merge, all of which must go on for space ever to be freed. */
     public static final long LEAST_FREE_DISK_BYTES = 256 << 20;
 
@@ -37,7 +39,15 @@ public record StateResources(
     private static final long BYTES_LEFT_TO_THE_LOG = 32 << 20;
 
     public StateResources(Sizes sizes, Executor smallMerges, Executor largeMerges, LongSupplier freeDiskBytes) {
-        this(sizes, smallMerges, largeMerges, freeDiskBytes, new AtomicLong(), new AtomicLong(), new AtomicLong());
+        this(
+                sizes,
+                smallMerges,
+                largeMerges,
+                freeDiskBytes,
+                new AtomicLong(),
+                new AtomicLong(),
+                new AtomicLong(),
+                new AtomicLong());
     }
 
     /** Each merge runs within the seal that starts it, and takes effect at the next. */

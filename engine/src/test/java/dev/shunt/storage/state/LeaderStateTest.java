@@ -142,6 +142,20 @@ class LeaderStateTest {
         }
     }
 
+    @Test
+    void theFilesOfBackfillsAreCountedWhileThoseRun() {
+        var resources = StateResources.withoutThreads(Sizes.STANDARD);
+        MemoryState own = new MemoryState().copy(resources);
+        try (RunStore ofAnEpoch = own.runs();
+                RunStore ofABackfill = own.backfillRuns()) {
+            writeALargeRun(ofAnEpoch);
+            assertThat(resources.backfillBytes()).hasValue(0);
+            writeALargeRun(ofABackfill);
+            assertThat(resources.backfillBytes()).hasPositiveValue();
+        }
+        assertThat(resources.backfillBytes()).hasValue(0);
+    }
+
     private long writeALargeRun(RunStore runs) {
         RunStore.Output output = runs.create(EMPTY.shape(), work);
         output.add(rows(0, 100_000, 1));
