@@ -42,6 +42,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A migration catches up after a heavy write](catching-up-after-a-heavy-write.md)
 - [One pool of memory for all clients](one-memory-pool.md)
 - [Mending a function without building all views again](mending-a-function.md)
+- [No longer running at feature level 4](retiring-level-4.md)
 - [The coordinator's time is the median of the nodes' clocks](the-agreed-time.md)
 - [One log orders all writes and all decisions](one-log-for-all-writes.md)
 - [Shard replicas have no Raft groups of their own](one-log-and-no-shard-groups.md)

@@ -12,7 +12,7 @@
    records the revision, and only then has each node put the `Mends` in force. No node leads a shard before it has.
 
 **Cost.** After the level is raised, those views cannot be read until they are built again. Views that take a zone from a column go with them, as any difference in the map disputes those.
-The switch is one for the whole process, as nothing else reaches every evaluation. It and three short branches go when level 4 does.
+The switch is one for the whole process, as nothing else reaches every evaluation. It and three short branches [went with level 4](retiring-level-4.md).
 
 **What else that test found.** The first fix refused some patterns and literals that had been taken, and one live view with such a text kept all from being built again (P2-1).
 They now get their right meaning, but for a date with a zone after a hyphen. Constants that had been folded stayed wrong (P2-2), so the live text is also planned again, and once more after each migration that was then under way (D2-1).

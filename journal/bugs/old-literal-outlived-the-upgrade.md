@@ -17,3 +17,4 @@
 | O4-4 | A write that was prepared at level 4 went on storing midnight | A statement is bound again when the `Mends` change | `StaleCatalogTest.oneThatWasPreparedBeforeTheMendsReadsItsLiteralsAgain` |
 
 **Left.** From the raise of the level until that migration has swapped, such a view has the old meaning, and says `fresh`.
+That ended when [level 4 was retired](../retiring-level-4.md), and the tests of the `Mends` went with it.

@@ -39,11 +39,6 @@ final class NextRelease {
         return build(folder, sources);
     }
 
-    /** This release, but it never raises the level above that of the one before. */
-    static Path buildHeldBackIn(Path folder) throws IOException {
-        return build(folder, List.of(atLevel(folder, Format.FIRST_FEATURE_LEVEL)));
-    }
-
     private static String atLevel(Path folder, int level) throws IOException {
         return edit(
                 Files.createDirectories(folder),

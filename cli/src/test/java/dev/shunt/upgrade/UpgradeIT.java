@@ -2,7 +2,6 @@ package dev.shunt.upgrade;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.Json;
@@ -88,27 +87,6 @@ class UpgradeIT {
             cluster.apply(WITH_SQRT);
 
             assertThat(featureLevel(cluster)).isEqualTo(NextRelease.LEVEL);
-        }
-    }
-
-    @Test
-    @Tag("long")
-    void mendedCallsWaitForTheirLevelAndTheirViewsAreThenBuiltAgain() throws Exception {
-        try (var cluster = LocalCluster.start(NextRelease.buildHeldBackIn(folder.resolve("before")), folder, 1)) {
-            cluster.apply("""
-                    CREATE TABLE t (id INT PRIMARY KEY, s TEXT);
-                    CREATE MATERIALIZED VIEW cast_hour AS SELECT DISTINCT extract(hour FROM s::timestamp) FROM t;
-                    CREATE MATERIALIZED VIEW folded_hour AS SELECT extract(hour FROM TIMESTAMP '2024-03-05T14');
-                    """);
-            persist(cluster, "INSERT INTO t VALUES (1, '2024-03-05T14'); FLUSH");
-            String both = "SELECT * FROM cast_hour, folded_hour";
-            assertThat(persist(cluster, both)).containsExactly("0|0");
-
-            restart(cluster, 0, THIS_RELEASE);
-
-            eventually(() -> assertThatCode(
-                            () -> assertThat(query(cluster, 0, both)).containsExactly("14|14"))
-                    .doesNotThrowAnyException());
         }
     }
 

@@ -51,6 +51,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 
@@ -102,7 +103,7 @@ final class Coordinator {
         loads = new LoadKeeper(term, roster, pace);
         writes = new WriteIntake(term, roster, pace, generations, loads);
         locks = new DeleteLocks(term, roster, writes);
-        reads = new ReadPoints(term, generations);
+        reads = new ReadPoints(term, generations, this::outdatedViews);
         pending = new PendingWrites(term, roster, reads, writes.lockedKeys());
         turns = new RowTurns(term.loop()::now);
         var surveyor = new Surveyor(term, roster, pace.meter());
@@ -121,7 +122,7 @@ final class Coordinator {
         replanning = new Replanning(term, semantics, intake::apply);
         fallback = new BulkFallback(term, generations, admissions, starter);
         retention = new RetentionTimer(term);
-        monitor = new Monitor(term, roster, generations, pace);
+        monitor = new Monitor(term, roster, generations, pace, this::outdatedViews);
         voters = new VoterKeeper(term, roster);
         survivingUsers = new SurvivingUsers(term);
         membership = new Membership(term, roster, replicas, generations);
@@ -135,6 +136,10 @@ final class Coordinator {
                 membership,
                 upgrades,
                 monitor);
+    }
+
+    private Set<String> outdatedViews() {
+        return replanning.outdatedViews();
     }
 
     void start() {

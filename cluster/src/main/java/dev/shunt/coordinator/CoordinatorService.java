@@ -2,6 +2,7 @@ package dev.shunt.coordinator;
 
 import dev.shunt.admin.SinkHost;
 import dev.shunt.admin.SourceHost;
+import dev.shunt.coordinator.command.FirstRaise;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.coordinator.term.Surroundings;
@@ -20,6 +21,7 @@ import dev.shunt.protocol.WriteResult;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Transport;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -36,6 +38,9 @@ public final class CoordinatorService implements Ledger.Leadership {
     private Surroundings surroundings;
     private volatile Optional<VersionReader> reader = Optional.empty();
     private Optional<Coordinator> coordinator = Optional.empty();
+
+    /** The term that this node leads, also before its coordinator has started. */
+    private OptionalLong leading = OptionalLong.empty();
 
     public CoordinatorService(EventLoop loop) {
         this.loop = loop;
@@ -145,10 +150,27 @@ public final class CoordinatorService implements Ledger.Leadership {
         loop.execute(() -> {
             LOG.info("coordinating in term {}", term);
             coordinator.ifPresent(Coordinator::stop);
+            coordinator = Optional.empty();
             leases.beginTerm(term);
-            coordinator = Optional.of(new Coordinator(term, surroundings, reader));
-            coordinator.get().start();
+            leading = OptionalLong.of(term);
+            begin(term);
         });
+    }
+
+    private void begin(long term) {
+        if (!leading.equals(OptionalLong.of(term))) {
+            return;
+        }
+        var prelude = new LeaderTerm(term, surroundings, () -> {});
+        if (FirstRaise.isDue(prelude)) {
+            loop.await(
+                    FirstRaise.advance(prelude),
+                    _ -> begin(term),
+                    _ -> loop.schedule(LeaderTerm.TICK, () -> begin(term)));
+            return;
+        }
+        coordinator = Optional.of(new Coordinator(term, surroundings, reader));
+        coordinator.get().start();
     }
 
     @Override
@@ -159,6 +181,7 @@ public final class CoordinatorService implements Ledger.Leadership {
                 former.stop();
             });
             coordinator = Optional.empty();
+            leading = OptionalLong.empty();
         });
     }
 

@@ -141,6 +141,7 @@ final class ClusterChangelog implements Changelog {
         return snapshot.setAside().stream()
                 .filter(group -> group.stores().contains(output.id()) || group.affects(readable))
                 .findFirst()
+                .or(() -> snapshot.setAside(view))
                 .map(group -> "it was set aside because " + group.reason())
                 .or(() -> snapshot.freezeOf(view).map(_ -> "it is being rebuilt"))
                 .or(() -> snapshot.failures().stream()

@@ -110,6 +110,11 @@ final class ClusterSnapshot implements Snapshot {
     }
 
     @Override
+    public Set<String> outdatedViews() {
+        return frontier.outdatedViews().orElse(Set.of());
+    }
+
+    @Override
     public Optional<Long> unreadyHoldOf(String name) {
         return frontier.unreadyHolds().map(holds -> holds.get(name));
     }

@@ -342,7 +342,7 @@ public final class Gateway implements Database, Worker.Readers {
                     LayoutCache.Name.withoutHolds(version.number()),
                     version.catalog(),
                     version.dataflow().storesById());
-            return Optional.of(latest.frontier())
+            return Optional.of(latest.frontier().withNoViewOutdated())
                     .filter(frontier -> hasItsStores.test(frontier.publication()))
                     .map(frontier -> new ClusterSnapshot(transport, frontier, layout, pins, _ -> true));
         }

@@ -18,6 +18,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Function;
 
 /** Requests from gateways. A node that is not the coordinator answers with CLUSTER_UNAVAILABLE, or NotTaken. */
@@ -104,20 +105,27 @@ public interface ToCoordinator {
      * @param interim present if the publication is in the middle of a large load
      * @param beforeLoad the epoch that ended just before that load, unless a failover or a swap has left it behind
      * @param unreadyHolds the names in the schema {@code held} that must not be read, as they lack the change of that migration
+     * @param outdatedViews those that must not be read, as another release has planned them, perhaps with another meaning
      */
     record Frontier(
             Publication publication,
             List<NodeId> leaders,
             Optional<Interim> interim,
             Optional<Publication> beforeLoad,
-            @Since(5) Optional<Map<String, Long>> unreadyHolds) {
+            @Since(5) Optional<Map<String, Long>> unreadyHolds,
+            @Since(6) Optional<Set<String>> outdatedViews) {
         public Frontier(Publication publication, List<NodeId> leaders) {
-            this(publication, leaders, Optional.empty(), Optional.empty(), Optional.empty());
+            this(publication, leaders, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
         }
 
         /** For {@link #beforeLoad}, which serves the same holds. */
         public Frontier at(Publication earlier) {
-            return new Frontier(earlier, leaders, Optional.empty(), Optional.empty(), unreadyHolds);
+            return new Frontier(earlier, leaders, Optional.empty(), Optional.empty(), unreadyHolds, outdatedViews);
+        }
+
+        /** For the checks of a migration, which read versions that no client does. */
+        public Frontier withNoViewOutdated() {
+            return new Frontier(publication, leaders, interim, beforeLoad, unreadyHolds, Optional.empty());
         }
 
         /** The store from which reads take this one's rows: its twin if it has one. */

@@ -54,11 +54,12 @@ public interface ToWorker {
     /** The newest that the node's release supports. */
     Endpoint<Void, Integer> FEATURE_LEVEL = new Endpoint<>("feature-level", Void.class, Integer.class);
 
-    Endpoint<Fence, Semantics> SEMANTICS = new Endpoint<>("semantics", Fence.class, Semantics.class);
+    /** Only a coordinator of feature level 4 asks this, and no node of this release may compute for it. */
+    Endpoint<Fence, Semantics> UNMENDED_SEMANTICS = new Endpoint<>("semantics", Fence.class, Semantics.class);
 
-    /** The same, after the node has put the {@link dev.shunt.value.Mends} in force. */
+    /** What the node computes by. One of f18330ba that was started at level 4 first turns to the semantics of level 5. */
     @Since(5)
-    Endpoint<Fence, Semantics> ENACT_MENDS = new Endpoint<>("enact-mends", Fence.class, Semantics.class);
+    Endpoint<Fence, Semantics> SEMANTICS = new Endpoint<>("enact-mends", Fence.class, Semantics.class);
 
     /** The users that the node has on its disk. */
     Endpoint<Void, UsersOnDisk> SAVED_USERS = new Endpoint<>("saved-users", Void.class, UsersOnDisk.class);

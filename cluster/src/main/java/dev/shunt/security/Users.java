@@ -106,6 +106,23 @@ public record Users(
                 lastChanges);
     }
 
+    /** The next version, in which those grantees that have no account count as dropped; or this one, if they all do already. */
+    public Users withUnknownAsDropped(Set<String> grantees) {
+        List<String> known = droppedNames.orElse(List.of());
+        List<String> unknown = grantees.stream()
+                .filter(name -> named(name).isEmpty() && !known.contains(name))
+                .filter(name -> Role.named(name).isEmpty() && !name.equals(Grant.PUBLIC))
+                .sorted()
+                .toList();
+        return unknown.isEmpty()
+                ? this
+                : new Users(
+                        version + 1,
+                        accounts,
+                        Optional.of(
+                                Stream.concat(known.stream(), unknown.stream()).toList()));
+    }
+
     /** Notes the request that has made these of the version before. */
     public Users madeBy(long changeId, Users before) {
         List<Long> earlier = before.lastChanges.orElse(List.of());

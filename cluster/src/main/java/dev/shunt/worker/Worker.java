@@ -18,7 +18,6 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
-import dev.shunt.value.Mends;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.List;
@@ -105,13 +104,6 @@ public final class Worker {
                         : transport.call(relayed.to(), ToWorker.RELAY_PROBE, relayed));
         // The first call loads all zones, which would hold the loop up.
         var _ = Semantics.ofThisProcess();
-        transport.serve(
-                ToWorker.ENACT_MENDS,
-                (_, fence) -> loop.submit(() -> {
-                    check(fence);
-                    Mends.enact();
-                    return CompletableFuture.completedFuture(Semantics.ofThisProcess());
-                }));
         transport.serve(
                 ToWorker.SEMANTICS,
                 (_, fence) -> loop.submit(() -> {

@@ -78,7 +78,10 @@ public final class EventDrivenGateway implements Worker.Readers {
 
         /** Whether a client would get an error for it. */
         public boolean isUnreadable(String relation) {
-            return setAside(relation).isPresent() && freezeOf(relation).isEmpty();
+            return (setAside(relation).isPresent() && freezeOf(relation).isEmpty())
+                    || frontier.outdatedViews()
+                            .filter(views -> views.contains(relation))
+                            .isPresent();
         }
 
         private Optional<SetAside> setAside(String relation) {

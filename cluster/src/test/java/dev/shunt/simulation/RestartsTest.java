@@ -17,14 +17,12 @@ import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
-import dev.shunt.value.Mends;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -36,11 +34,6 @@ class RestartsTest implements Observer {
     private SimulatedCluster cluster;
     private World world;
     private Predicate<StoreId> overwhelmed = _ -> false;
-
-    @AfterEach
-    void enactMends() {
-        Mends.enact();
-    }
 
     @ParameterizedTest
     @EnumSource(names = {"METADATA", "IN_PLACE", "FORK", "GREEN"})
@@ -143,18 +136,6 @@ class RestartsTest implements Observer {
         assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
 
         assertThat(steps).anyMatch(Step.Requeue.class::isInstance);
-        settle();
-    }
-
-    @Test
-    void duringAnUpgradeTheWriteItselfMakesARebuildBeginAgain() {
-        Mends.withhold();
-        start(Change.REBUILD.rehearsal(1, Setup.steady().atFeatureLevel(4)));
-        MigrationReport begun = beginAndOverwhelm(Change.REBUILD);
-
-        assertThat(rehearsal.await(cluster.operator.follow(begun)).phase()).isEqualTo(Phase.DONE);
-
-        assertThat(steps).anyMatch(Step.Requeue.class::isInstance).noneMatch(Step.FallBehind.class::isInstance);
         settle();
     }
 

@@ -30,6 +30,7 @@ import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.world.Observer;
+import dev.shunt.topology.Format;
 import dev.shunt.value.Zone;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -149,6 +150,22 @@ class SemanticsTest {
     }
 
     @Test
+    void aLogOfTheFirstLevelIsRaisedThoughUpgradesAreHeldAndItsUnknownGranteesCountAsDropped() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        String granted = "SELECT amount FROM orders; GRANT SELECT ON extra TO ana, shunt, PUBLIC";
+        addWrongly(granted, granted, rehearsal);
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.HoldUpgrades(true)));
+        cluster.log.replay(new Entry(
+                cluster.log.term(), new Step.Reshape(cluster.shape().atFeatureLevel(Format.FIRST_FEATURE_LEVEL))));
+
+        failOverFrom(new Semantics(OWN.version(), Zone.hashesOfRules()), rehearsal);
+
+        assertThat(cluster.shape().featureLevel()).isEqualTo(Format.featureLevel());
+        assertThat(cluster.state().users().droppedNames()).contains(List.of("ana"));
+    }
+
+    @Test
     void soIsOneThatWasHeldMeanwhile() {
         var rehearsal = new Rehearsal(1);
         GraphVersion right =
@@ -186,7 +203,7 @@ class SemanticsTest {
     }
 
     @Test
-    void oneWithoutStoresIsReadUntilThen() {
+    void oneWithoutStoresIsNotReadUntilThen() {
         var rehearsal = new Rehearsal(1);
         SimulatedCluster cluster = rehearsal.cluster;
         GraphVersion right = addWrongly("SELECT amount > 1 FROM orders", "SELECT amount > 2 FROM orders", rehearsal);
@@ -198,8 +215,9 @@ class SemanticsTest {
 
         Pinned first = pin(rehearsal);
         assertThat(first.frontier().publication().version()).isEqualTo(right.number());
-        assertThat(unreadableIn(first)).doesNotContain("extra");
+        assertThat(unreadableIn(first)).contains("extra").doesNotContain("orders");
         rehearsal.world.runFor(Duration.ofSeconds(20));
+        assertThat(unreadableIn(pin(rehearsal))).isEmpty();
         assertThat(pin(rehearsal).catalog().relations().get("extra"))
                 .isEqualTo(right.catalog().relations().get("extra"));
     }

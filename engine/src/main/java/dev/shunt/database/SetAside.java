@@ -50,6 +50,14 @@ public record SetAside(List<StoreId> stores, Cause cause, String reason, long si
         }
     }
 
+    /** How a view is treated that another release has planned. It may have no stores, so no group of the ledger could name it. */
+    public static final SetAside OUTDATED = new SetAside(
+            List.of(),
+            Cause.OTHER_SEMANTICS,
+            "another release has planned it, and may have read its text differently",
+            0,
+            Optional.empty());
+
     /** The group that decides how a read of the table or view is answered.  */
     public static Optional<SetAside> firstFor(String name, Catalog catalog, List<SetAside> groups) {
         Catalog.Readable view = catalog.relations().get(name);

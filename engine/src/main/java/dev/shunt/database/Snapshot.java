@@ -8,6 +8,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.RowCursor;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** One committed point and one version of the graph. If the point is lost, reads throw SERIALIZATION_FAILURE. */
 public interface Snapshot extends AutoCloseable {
@@ -39,7 +40,15 @@ public interface Snapshot extends AutoCloseable {
 
     /** The first group of those that the table or view reads from. It decides how a read is answered. */
     default Optional<SetAside> setAside(String name) {
-        return SetAside.firstFor(name, catalog(), setAside());
+        Optional<SetAside> first = SetAside.firstFor(name, catalog(), setAside());
+        return outdatedViews().contains(name)
+                ? first.filter(group -> group.freeze().isEmpty()).or(() -> Optional.of(SetAside.OUTDATED))
+                : first;
+    }
+
+    /** The views and indexes that cannot be read until this release has planned them again. */
+    default Set<String> outdatedViews() {
+        return Set.of();
     }
 
     /** Present if the view answers at an earlier point, for a rebuild or because it was set aside. */

@@ -21,8 +21,11 @@ public enum Format {
     /** The connection's setting in which a client states its version of {@link #COMMANDS}. */
     public static final String COMMANDS_SETTING = "command_format";
 
-    /** That of the oldest release beside which this one can run. Levels 1 to 3 were of releases whose folders are converted. */
+    /** That at which every log begins, so the ledger can still replay it. Levels 1 to 3 were of releases whose folders are converted. */
     public static final int FIRST_FEATURE_LEVEL = 4;
+
+    /** That of the oldest release beside which this one can run. A coordinator raises a lower level before it does anything else. */
+    public static final int LOWEST_RUNNING_LEVEL = 5;
 
     private static final int FEATURE_LEVEL = 6;
 
@@ -35,7 +38,7 @@ public enum Format {
         this.version = version;
     }
 
-    /** The newest that this release supports. It also supports all from the first on. */
+    /** The newest that this release supports. It also runs at all from {@link #LOWEST_RUNNING_LEVEL} on. */
     public static int featureLevel() {
         return FEATURE_LEVEL;
     }

@@ -16,7 +16,6 @@ import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.sql.StatementBinder;
 import dev.shunt.testing.Postgres;
-import dev.shunt.value.Mends;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.sql.Connection;
@@ -28,7 +27,6 @@ import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
@@ -711,25 +709,6 @@ WHERE o.customer = e.id * 1 AND e.kind = 'cart' AND coalesce(n, 0) < (SELECT cou
         assertThat(edit.tables()).extracting(TableChange::changeClass).containsOnly(ChangeClass.METADATA);
     }
 
-    /** As a coordinator does once the level is raised, with the planner that it had before. */
-    @ParameterizedTest
-    @FieldSource("CARRIED")
-    void suchAViewKeepsItsGuardsUntilFeatureLevelFive(String query) throws SQLException {
-        Mends.withhold();
-        try (Connection postgres = loaded();
-                var rig = new PlannerRig(postgres, graph(query))) {
-            assertThatThrownBy(() -> rig.read("v")).hasMessageContaining("invalid input syntax");
-            assertThat(rig.live().toString()).doesNotContain("UNLESS_FAILED");
-
-            Mends.enact();
-            Plan again = rig.begin(graph(query), PlannerRig.FULL_REFRESH);
-            rig.fill();
-            rig.swap(again);
-
-            assertThat(rig.read("v")).containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
-        }
-    }
-
     private static final String NOT_CARRIED =
             "A subquery fails a view for a row that its result does not use, where its error is not carried";
 
@@ -770,23 +749,6 @@ SELECT (SELECT code FROM orders WHERE id = n) FROM w JOIN orders o ON o.customer
     void aSubqueryOutOfTheGuardsReachFailsNothing(String form) throws SQLException {
         planAsNew(new Planner(), form.formatted(BAD_SUM));
         rowsThatAreLeftOutFailNothing(form.formatted(BAD_SUM));
-    }
-
-    @ParameterizedTest
-    @FieldSource("OUT_OF_THE_GUARDS_REACH")
-    void belowFeatureLevelFiveSuchAViewIsRefusedIfItIsNew(String form) throws SQLException {
-        Mends.withhold();
-        String query = form.formatted(BAD_SUM);
-        var planner = new Planner();
-        // One that is live still loads, and having read it does not let a new one pass.
-        assertThat(planner.read(graph(query)).views()).hasSize(1);
-        assertThatThrownBy(() -> planAsNew(planner, query))
-                .hasMessageContainingAll(
-                        ":%d: a subquery that can fail".formatted((VIEW + query).indexOf(BAD_SUM) + 1), "CASE");
-
-        String guarded = form.formatted("(SELECT sum(CASE WHEN ref ~ '^[0-9]+$' THEN ref::int + 1 END) FROM events)");
-        planAsNew(planner, guarded);
-        rowsThatAreLeftOutFailNothing(guarded);
     }
 
     @ParameterizedTest
@@ -918,11 +880,6 @@ SELECT (SELECT code FROM orders WHERE id = n) FROM w JOIN orders o ON o.customer
 
             assertThat(group.errorFor("v").state()).isEqualTo(SqlState.LIMIT_EXCEEDED);
         }
-    }
-
-    @AfterEach
-    void enactMends() {
-        Mends.enact();
     }
 
     private static Connection loaded() throws SQLException {

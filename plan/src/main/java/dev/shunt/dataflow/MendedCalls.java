@@ -9,7 +9,7 @@ import dev.shunt.value.Type;
 import java.util.EnumSet;
 import java.util.Set;
 
-/** The calls that give something else than in the release before, under one {@link Semantics#version}. Only their views are built again. */
+/** The calls that give something else than at feature level 4, under one {@link Semantics#version}. Only their views are built again. */
 final class MendedCalls {
     /** Its place among the {@linkplain Semantics#zones zones}. */
     static final String KEY = "(mended calls)";

@@ -1,6 +1,5 @@
 package dev.shunt.dataflow;
 
-import dev.shunt.value.Mends;
 import dev.shunt.value.Zone;
 import java.util.Collections;
 import java.util.List;
@@ -19,12 +18,7 @@ public record Semantics(int version, Map<String, Long> zones) {
     private static final int VERSION = 3;
 
     public static Semantics ofThisProcess() {
-        return Mends.areInForce() ? mended() : Own.UNMENDED;
-    }
-
-    /** Those of this process once the {@link Mends} are in force. */
-    public static Semantics mended() {
-        return Own.MENDED;
+        return Own.SEMANTICS;
     }
 
     /** Whether the other may have planned a text differently, if only by folding a {@linkplain MendedCalls mended call} of constants. */
@@ -46,11 +40,10 @@ public record Semantics(int version, Map<String, Long> zones) {
 
     /** A class of its own, as it loads the JDK's whole database of zones. */
     private static final class Own {
-        static final Semantics UNMENDED = new Semantics(VERSION, Zone.hashesOfRules());
-        static final Semantics MENDED = new Semantics(VERSION, rules());
+        static final Semantics SEMANTICS = new Semantics(VERSION, rules());
 
         private static Map<String, Long> rules() {
-            var rules = new TreeMap<>(UNMENDED.zones);
+            var rules = new TreeMap<>(Zone.hashesOfRules());
             rules.put(MendedCalls.KEY, MendedCalls.REVISION);
             return Collections.unmodifiableMap(rules);
         }

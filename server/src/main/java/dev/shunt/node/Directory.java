@@ -50,7 +50,7 @@ final class Directory {
         turn = settings.self().number();
     }
 
-    /** The future completes soon after this node learns that it has been removed, and fails if its release is too old. */
+    /** The future completes soon after this node learns that it has been removed, and fails if its release is too old or too new. */
     CompletableFuture<Void> start() {
         if (isRemoved()) {
             return CompletableFuture.completedFuture(null);
@@ -60,8 +60,18 @@ final class Directory {
         transport.serve(ToWorker.FEATURE_LEVEL, (_, _) -> CompletableFuture.completedFuture(Format.featureLevel()));
         transport.serve(
                 ToWorker.SHAPE, (_, offered) -> loop.submit(() -> CompletableFuture.completedFuture(learn(offered))));
+        transport.serve(ToWorker.UNMENDED_SEMANTICS, (from, _) -> loop.submit(() -> refuseOlderCoordinator(from)));
         loop.schedule(INTERVAL, this::compare);
         return removed;
+    }
+
+    /** It lets no node compute that has not answered. At a higher level, the question is a deposed coordinator's. */
+    private <T> CompletableFuture<T> refuseOlderCoordinator(NodeId coordinator) {
+        var refusal = new IllegalStateException(OlderPeers.refusal(coordinator));
+        if (known.featureLevel() < Format.LOWEST_RUNNING_LEVEL) {
+            removed.completeExceptionally(refusal);
+        }
+        return CompletableFuture.failedFuture(refusal);
     }
 
     /** Completes once this node knows what the other does. Any thread may call it. */

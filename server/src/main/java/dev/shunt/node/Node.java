@@ -40,7 +40,6 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.NettyTransport;
-import dev.shunt.value.Mends;
 import dev.shunt.work.WorkContext;
 import dev.shunt.worker.EngineWarmUp;
 import dev.shunt.worker.Worker;
@@ -75,6 +74,9 @@ public final class Node {
         var folder = new NodeFolder(settings.folder());
         FileLock lock = folder.lock();
         Optional<Importer.Start> imported = importer.prepare(settings);
+        if (imported.isEmpty() && FolderIdentity.isOfThisFormat(folder)) {
+            OlderPeers.requireNone(settings, folder);
+        }
         Founding founding = imported.isPresent() ? imported.get().founding() : folder.claim(settings);
         new OutputRotation(folder.output(), MOST_OUTPUT_BYTES).repeatOn(new ThreadLoop("output"));
         try {
@@ -108,9 +110,6 @@ public final class Node {
         ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
         var compute = new BurstPool(cores, Urgency.BULK.daemons("shard-"));
 
-        if (folder.shape().orElse(shape).featureLevel() < Mends.LEVEL) {
-            Mends.withhold();
-        }
         var newestShape = new AtomicReference<>(shape);
         Trail trail = FileTrail.open(folder.path());
         WorkContext work = WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD);

@@ -38,7 +38,7 @@ final class FrozenViews {
     static List<String> catchingUp(Snapshot snapshot) {
         Set<String> loading =
                 snapshot.unfinishedLoad().map(UnfinishedLoad::affected).orElse(Set.of());
-        return snapshot.setAside().isEmpty() && loading.isEmpty()
+        return snapshot.setAside().isEmpty() && snapshot.outdatedViews().isEmpty() && loading.isEmpty()
                 ? List.of()
                 : snapshot.catalog().relations().keySet().stream()
                         .filter(name -> loading.contains(name)

@@ -17,7 +17,6 @@ import dev.shunt.sql.StatementBinder;
 import dev.shunt.system.SystemCatalog;
 import dev.shunt.system.SystemQuery;
 import dev.shunt.value.ArrayValue;
-import dev.shunt.value.Mends;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
@@ -65,7 +64,6 @@ public final class Prepared {
     private Catalog boundAgainst;
     private Typing boundIn;
     private SearchPath boundBy;
-    private boolean boundWithMends;
     private BoundStatement bound;
 
     /** What the long constants of a bound query take beyond what its text was charged for. */
@@ -223,12 +221,8 @@ public final class Prepared {
     private BoundStatement bind(Catalog catalog, Settings settings) {
         SearchPath path = settings.searchPath();
         Typing typing = typingIn(settings.timeZone(), path);
-        if (!catalog.equals(boundAgainst)
-                || !typing.equals(boundIn)
-                || !path.equals(boundBy)
-                || boundWithMends != Mends.areInForce()) {
+        if (!catalog.equals(boundAgainst) || !typing.equals(boundIn) || !path.equals(boundBy)) {
             boundAgainst = null;
-            boundWithMends = Mends.areInForce();
             keep(
                     bindBy(
                             (sql, schema, types) ->
@@ -251,11 +245,9 @@ public final class Prepared {
     boolean bindAsLiteralWrite(Catalog catalog, Settings settings, boolean keeps) {
         var typing = new Typing(settings.timeZone());
         SearchPath path = settings.searchPath();
-        boolean mended = Mends.areInForce();
         Optional<BoundStatement> write = Binder.bindLiteralWrite(sql(), path.over(catalog), typing);
         if (keeps && write.isPresent() && write.get().parameterTypes().isEmpty()) {
             keep(write.get(), catalog, typing, path);
-            boundWithMends = mended;
             boundAhead = true;
         }
         return write.isPresent();

@@ -23,6 +23,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** A snapshot with the system relations added, for one statement. Each is worked out when it is first read. */
@@ -72,6 +73,11 @@ public final class SystemSnapshot implements Snapshot {
     @Override
     public List<SetAside> setAside() {
         return data.setAside();
+    }
+
+    @Override
+    public Set<String> outdatedViews() {
+        return data.outdatedViews();
     }
 
     @Override

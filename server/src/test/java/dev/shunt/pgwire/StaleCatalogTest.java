@@ -5,7 +5,6 @@ import static dev.shunt.pgwire.ServerRig.rows;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.value.Mends;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -53,21 +52,6 @@ class StaleCatalogTest {
 
         assertThat(run(bind(client, NOON))).isEqualTo("2CZ:I");
         assertThat(stored()).isEqualTo(NOON);
-    }
-
-    @Test
-    void oneThatWasPreparedBeforeTheMendsReadsItsLiteralsAgain() throws Exception {
-        begin("TIMESTAMP");
-        Mends.withhold();
-        try {
-            assertThat(run(bind(parse("INSERT INTO t VALUES ($1, '2024-03-05T14')"), "1")))
-                    .isEqualTo("12CZ:I");
-        } finally {
-            Mends.enact();
-        }
-
-        assertThat(run(bind(client, "1"))).isEqualTo("2CZ:I");
-        assertThat(stored()).isEqualTo("2024-03-05 14:00:00");
     }
 
     @Test

@@ -16,7 +16,6 @@ import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.parse.RenamingComments;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.value.Mends;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.Zone;
@@ -39,11 +38,10 @@ public final class GraphReader {
 
     private volatile Optional<Read> last = Optional.empty();
 
-    private record Read(List<SourceFile> files, boolean mended, Graph graph) {}
+    private record Read(List<SourceFile> files, Graph graph) {}
 
     /** All that binding a view depends on. */
-    private record ViewContext(
-            String sql, Zone zone, boolean mended, List<List<Field>> inputFields, List<List<Integer>> inputKeys) {}
+    private record ViewContext(String sql, Zone zone, List<List<Field>> inputFields, List<List<Integer>> inputKeys) {}
 
     public GraphReader() {
         this(Subqueries.GUARDED);
@@ -55,7 +53,7 @@ public final class GraphReader {
 
     /** Fails with a SqlException that has a line for each error, which starts with "path:line:column: ". */
     public Graph read(List<SourceFile> files) {
-        return last.filter(known -> known.files.equals(files) && known.mended == Mends.areInForce())
+        return last.filter(known -> known.files.equals(files))
                 .map(Read::graph)
                 .orElseGet(() -> read(files, BindingMeter.NONE));
     }
@@ -63,10 +61,9 @@ public final class GraphReader {
     /** The meter is told of every definition, also of those that need not be bound again. */
     public Graph read(List<SourceFile> files, BindingMeter meter) {
         var errors = new GraphErrors();
-        boolean mended = Mends.areInForce();
         Graph graph = read(files, meter, errors);
         errors.throwIfAny();
-        last = Optional.of(new Read(List.copyOf(files), mended, graph));
+        last = Optional.of(new Read(List.copyOf(files), graph));
         return graph;
     }
 
@@ -228,7 +225,6 @@ public final class GraphReader {
             return new ViewContext(
                     view.definition().sql(),
                     zone,
-                    Mends.areInForce(),
                     view.inputs().stream()
                             .map(input -> fields.get(input.text()))
                             .toList(),

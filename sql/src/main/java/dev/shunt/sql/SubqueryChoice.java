@@ -7,7 +7,6 @@ import dev.shunt.sql.decorrelate.CarriedKeys;
 import dev.shunt.sql.decorrelate.Carrying;
 import dev.shunt.sql.decorrelate.Carrying.Kind;
 import dev.shunt.sql.syntax.SourceError;
-import dev.shunt.value.Mends;
 import dev.shunt.value.SqlState;
 import java.util.Optional;
 import java.util.Set;
@@ -42,9 +41,8 @@ record SubqueryChoice<T>(Supplier<Binding> fresh, Function<Binding, T> binder, F
         };
     }
 
-    /** Below the level of the mends, a node of the release before could not compute it. */
     private Optional<T> carried(boolean isWanted, Subqueries way, Carrying carrying) {
-        if (!isWanted || !Mends.areInForce()) {
+        if (!isWanted) {
             return Optional.empty();
         }
         try {

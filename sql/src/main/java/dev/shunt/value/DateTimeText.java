@@ -260,7 +260,7 @@ final class DateTimeText {
     private static Moment parse(String text, String typeName) {
         String lower = text.trim().toLowerCase(Locale.ROOT);
         return read(withColons(COMPACT_AFTER_DATE, WEEKDAY.matcher(lower).replaceFirst("")), text)
-                .or(() -> Mends.areInForce() ? read(PrintedTimes.inUsualOrder(lower), text) : Optional.empty())
+                .or(() -> read(PrintedTimes.inUsualOrder(lower), text))
                 .orElseGet(() -> named(lower, text, typeName));
     }
 
@@ -270,7 +270,7 @@ final class DateTimeText {
             if (fields.matches()
                     && month(fields.group("month")) >= 0
                     && knowsZone(fields)
-                    && !(Mends.areInForce() && takesTimeForZone(fields, usual))) {
+                    && !takesTimeForZone(fields, usual)) {
                 return Optional.of(new Moment(days(fields, text), time(fields, text), zone(fields, text)));
             }
         }

@@ -12,6 +12,8 @@ import dev.shunt.ledger.Ledger;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Set;
+import java.util.function.Supplier;
 
 /** Keeps the last minutes of lag and ingest, so that somebody who comes to look can see what has just happened. */
 public final class Monitor {
@@ -31,14 +33,15 @@ public final class Monitor {
     private Duration sampledAt;
     private double worstLagSeconds;
 
-    public Monitor(LeaderTerm term, Roster roster, Generations generations, Pace pace) {
+    public Monitor(
+            LeaderTerm term, Roster roster, Generations generations, Pace pace, Supplier<Set<String>> outdatedViews) {
         this.term = term;
         this.roster = roster;
         this.generations = generations;
         this.pace = pace;
         lag = new LagMeter(term, term.ledger()::latest);
         loadLag = new LagMeter(term, () -> term.state().published());
-        reporter = new StatusReporter(term, roster, generations, lag, loadLag);
+        reporter = new StatusReporter(term, roster, generations, lag, loadLag, outdatedViews);
         sampledAt = term.loop().now();
     }
 

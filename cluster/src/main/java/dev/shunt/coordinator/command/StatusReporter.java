@@ -26,6 +26,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Describes the cluster for {@code shunt status}. */
@@ -38,8 +40,16 @@ final class StatusReporter {
     private final LagMeter lag;
     private final LagMeter loadLag;
     private final WrongTime wrongTime;
+    private final Supplier<Set<String>> outdatedViews;
 
-    StatusReporter(LeaderTerm term, Roster roster, Generations generations, LagMeter lag, LagMeter loadLag) {
+    StatusReporter(
+            LeaderTerm term,
+            Roster roster,
+            Generations generations,
+            LagMeter lag,
+            LagMeter loadLag,
+            Supplier<Set<String>> outdatedViews) {
+        this.outdatedViews = outdatedViews;
         this.loadLag = loadLag;
         this.lag = lag;
         this.term = term;
@@ -106,6 +116,7 @@ final class StatusReporter {
                 sinks,
                 Stream.of(
                                 setAside(state),
+                                outdated(catalog),
                                 term.ledger().interim().stream()
                                         .map(interim -> describe(interim, catalog))
                                         .filter(stale -> !stale.views().isEmpty()),
@@ -118,6 +129,16 @@ final class StatusReporter {
                                 FailingRows.in(term.ledger().latest(), catalog).stream(),
                                 term.sources().failingByTime(catalog).stream())
                         .toList());
+    }
+
+    private Stream<StatusApi.StaleViews> outdated(Catalog catalog) {
+        List<String> views = outdatedViews.get().stream()
+                .filter(catalog.relations()::containsKey)
+                .sorted()
+                .toList();
+        return views.isEmpty()
+                ? Stream.empty()
+                : Stream.of(new StatusApi.StaleViews(views, false, SetAside.OUTDATED.reason(), Optional.empty(), 0));
     }
 
     private Stream<StatusApi.StaleViews> setAside(ClusterState state) {

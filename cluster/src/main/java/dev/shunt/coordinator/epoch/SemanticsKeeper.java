@@ -13,7 +13,6 @@ import dev.shunt.ledger.Step;
 import dev.shunt.planner.Downstream;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
-import dev.shunt.value.Mends;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -48,13 +47,13 @@ public final class SemanticsKeeper {
     }
 
     /** {@code differing} is empty if the process has this one's semantics. */
-    private record Answer(long incarnation, boolean mended, Optional<Semantics> differing) {}
+    private record Answer(long incarnation, Optional<Semantics> differing) {}
 
     private final LeaderTerm term;
     private final Roster roster;
     private final Map<NodeId, Answer> answers = new HashMap<>();
     private final Set<NodeId> beingAsked = new HashSet<>();
-    private Semantics own = Semantics.ofThisProcess();
+    private final Semantics own = Semantics.ofThisProcess();
     private boolean busy;
     private boolean adopted;
     private boolean disputed;
@@ -72,7 +71,7 @@ public final class SemanticsKeeper {
 
     /** Whether some views are set aside that could not be built again by the nodes as they are. */
     public boolean isDisputed() {
-        return disputed || !own.equals(Semantics.ofThisProcess());
+        return disputed;
     }
 
     /** Whether a migration that was put back in the queue would only be put back again. */
@@ -81,13 +80,9 @@ public final class SemanticsKeeper {
     }
 
     public void review() {
-        if (isMended() && !own.equals(Semantics.mended())) {
-            own = Semantics.mended();
-            adopted = false;
-        }
-        // To ask is then to enact, which must wait until the stores that it changes have been set aside.
-        if (!isMended()
-                || adopted
+        // A node of f18330ba that is asked turns to these semantics, so the stores that they change are set aside
+        // first.
+        if (adopted
                 || term.ledger()
                         .semantics()
                         .filter(logged -> own.plansUnlike(logged.semantics()))
@@ -198,13 +193,8 @@ public final class SemanticsKeeper {
         term.afterwards(term.append(step), () -> busy = false);
     }
 
-    private boolean isMended() {
-        return term.shape().featureLevel() >= Mends.LEVEL;
-    }
-
     private boolean hasAnswered(NodeId node) {
         return answers.containsKey(node)
-                && answers.get(node).mended == isMended()
                 && roster.reports().containsKey(node)
                 && answers.get(node).incarnation == roster.fence(node).incarnation();
     }
@@ -214,17 +204,14 @@ public final class SemanticsKeeper {
             return;
         }
         ToWorker.Fence fence = roster.fence(node);
-        boolean mended = isMended();
         term.await(
-                term.transport().call(node, mended ? ToWorker.ENACT_MENDS : ToWorker.SEMANTICS, fence),
+                term.transport().call(node, ToWorker.SEMANTICS, fence),
                 semantics -> {
                     beingAsked.remove(node);
                     answers.put(
                             node,
                             new Answer(
-                                    fence.incarnation(),
-                                    mended || semantics.equals(Semantics.mended()),
-                                    Optional.of(semantics).filter(its -> !its.equals(own))));
+                                    fence.incarnation(), Optional.of(semantics).filter(its -> !its.equals(own))));
                 },
                 _ -> term.loop().schedule(LeaderTerm.TICK, () -> beingAsked.remove(node)));
     }

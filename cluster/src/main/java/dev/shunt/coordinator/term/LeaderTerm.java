@@ -129,6 +129,11 @@ public final class LeaderTerm {
         if (tooNew.isPresent()) {
             return CompletableFuture.failedFuture(new SqlException(SqlState.FEATURE_NOT_SUPPORTED, tooNew.get()));
         }
+        return appendAtAnyLevel(step);
+    }
+
+    /** For a log that no older release reads any more. */
+    public CompletableFuture<Verdict> appendAtAnyLevel(Step step) {
         return append(new Entry(number, step).encode());
     }
 

@@ -18,7 +18,9 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Tells reads where the frontier is. Each answer waits until a majority has confirmed the lead after the question came, as
@@ -33,13 +35,15 @@ public final class ReadPoints {
 
     private final LeaderTerm term;
     private final Generations generations;
+    private final Supplier<Set<String>> outdatedViews;
     private final List<Question> unconfirmed = new ArrayList<>();
     private final List<Confirmed> confirmed = new ArrayList<>();
     private boolean confirming;
     private Optional<CommitPoint> loadWasAt = Optional.empty();
     private Duration loadMovedAt = Duration.ZERO;
 
-    public ReadPoints(LeaderTerm term, Generations generations) {
+    public ReadPoints(LeaderTerm term, Generations generations, Supplier<Set<String>> outdatedViews) {
+        this.outdatedViews = outdatedViews;
         this.term = term;
         this.generations = generations;
     }
@@ -97,7 +101,8 @@ public final class ReadPoints {
                         generation.leaders(),
                         Optional.empty(),
                         Optional.empty(),
-                        unreadyHolds(published, state)));
+                        unreadyHolds(published, state),
+                        outdated()));
         Optional<Interim> beyond = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));
         Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state, generation) : whole;
@@ -119,7 +124,11 @@ public final class ReadPoints {
                 .filter(_ -> isOf(now, generation)
                         && now.version() >= state.published().version())
                 .map(_ -> new Frontier(
-                        now, generation.leaders(), Optional.of(interim), before, unreadyHolds(now, state)));
+                        now, generation.leaders(), Optional.of(interim), before, unreadyHolds(now, state), outdated()));
+    }
+
+    private Optional<Set<String>> outdated() {
+        return Optional.of(outdatedViews.get()).filter(views -> !views.isEmpty());
     }
 
     /** The schema {@code held} is made of the holds that are served, so it has the live definitions of what any other changes. */

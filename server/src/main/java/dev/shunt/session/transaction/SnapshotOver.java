@@ -10,6 +10,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 
 /** A snapshot that differs from another only where it says so. */
 interface SnapshotOver extends Snapshot {
@@ -33,6 +34,11 @@ interface SnapshotOver extends Snapshot {
     @Override
     default List<SetAside> setAside() {
         return base().setAside();
+    }
+
+    @Override
+    default Set<String> outdatedViews() {
+        return base().outdatedViews();
     }
 
     @Override

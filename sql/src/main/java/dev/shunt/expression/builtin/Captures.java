@@ -26,10 +26,9 @@ final class Captures {
     /** The places of the tokens that begin a group, or an alternative, with a capturing group inside. */
     private record Holders(BitSet groups, BitSet alternatives, boolean anyIsRepeated) {}
 
-    /** Without {@code mended}, the groups are left as RE2 fills them. */
-    Captures(List<String> tokens, boolean mended) {
+    Captures(List<String> tokens) {
         Holders holders = holdersIn(tokens);
-        if (!mended || !holders.anyIsRepeated) {
+        if (!holders.anyIsRepeated) {
             holders.groups.clear();
             holders.alternatives.clear();
         }

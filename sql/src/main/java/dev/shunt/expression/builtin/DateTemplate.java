@@ -2,7 +2,6 @@ package dev.shunt.expression.builtin;
 
 import dev.shunt.value.Date;
 import dev.shunt.value.Gregorian;
-import dev.shunt.value.Mends;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -158,7 +157,7 @@ public final class DateTemplate {
         }
 
         Optional<Zone> zone() {
-            return fields.containsKey("sign") || (fields.containsKey("TZM") && Mends.areInForce())
+            return fields.containsKey("sign") || fields.containsKey("TZM")
                     ? Optional.of(
                             Zone.ofOffset(fields.getOrDefault("sign", 1) * (field("TZH") * 60 + field("TZM")) * 60))
                     : Optional.empty();

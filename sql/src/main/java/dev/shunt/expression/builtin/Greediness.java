@@ -27,8 +27,8 @@ enum Greediness {
         return parts.size() > 1 && parts.contains(LAZY);
     }
 
-    /** Those of all quantifiers and alternations, as they were taken before the {@link dev.shunt.value.Mends}: the first decided. */
-    static List<Greediness> inOrderOfText(String source) {
+    /** Those of all quantifiers and alternations. */
+    private static List<Greediness> inOrderOfText(String source) {
         return tokensOf(source).stream()
                 .map(token -> token.group().endsWith("}?") ? LAZY : ofToken(token))
                 .filter(part -> part != NONE)

@@ -3,7 +3,6 @@ package dev.shunt.expression.builtin;
 import com.google.re2j.Pattern;
 import com.google.re2j.PatternSyntaxException;
 import dev.shunt.value.ArrayValue;
-import dev.shunt.value.Mends;
 import dev.shunt.value.PartCounter;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -38,12 +37,7 @@ public final class RegularExpression {
     private volatile Programs programs;
 
     /** As {@link Matches} takes them. */
-    private record Programs(
-            Pattern pattern,
-            Optional<Pattern> withNextCharacter,
-            Captures captures,
-            boolean mended,
-            boolean knowsExtents) {}
+    private record Programs(Pattern pattern, Optional<Pattern> withNextCharacter, Captures captures) {}
 
     /** The flags may be {@code i} or {@code c}, to ignore case or not, and {@code g}, for every match. */
     public RegularExpression(String source, String flags) {
@@ -65,13 +59,13 @@ public final class RegularExpression {
         compile();
     }
 
-    /** Whether the release before may have found other matches. */
+    /** Whether feature level 4 may have found other matches. */
     public static boolean wasMisread(String source) {
         return source.contains(CONTROLS)
                 || source.contains("}?")
                 || Greediness.hasLazyPartAndAnother(source)
                 || LEADING_ZEROS.matcher(source).find()
-                || Captures.includeOneInARepeat(tokensInRe2(source, true));
+                || Captures.includeOneInARepeat(tokensInRe2(source));
     }
 
     void forgetPrograms() {
@@ -80,7 +74,7 @@ public final class RegularExpression {
 
     private Programs programs() {
         Programs known = programs;
-        if (known != null && known.mended == Mends.areInForce()) {
+        if (known != null) {
             return known;
         }
         Supervision.check();
@@ -88,22 +82,18 @@ public final class RegularExpression {
     }
 
     private Programs compile() {
-        boolean mended = Mends.areInForce();
-        List<Greediness> parts = Greediness.inOrderOfText(source);
-        boolean lazy = mended ? Greediness.of(source) == Greediness.LAZY : parts.indexOf(Greediness.LAZY) == 0;
-        var captures = new Captures(tokensInRe2(source, mended), mended);
+        boolean lazy = Greediness.of(source) == Greediness.LAZY;
+        var captures = new Captures(tokensInRe2(source));
         String spelled = captures.pattern();
         int options = Pattern.DOTALL | (ignoreCase ? Pattern.CASE_INSENSITIVE : 0);
         boolean longest = !lazy || (source.endsWith("$") && !source.endsWith("\\$"));
-        boolean shortened = mended && !longest && Greediness.hasLazyPartAndAnother(source);
+        boolean shortened = !longest && Greediness.hasLazyPartAndAnother(source);
         Programs compiled;
         try {
             compiled = new Programs(
                     Pattern.compile(spelled, options | (longest ? Pattern.LONGEST_MATCH : 0)),
                     shortened ? Optional.of(Pattern.compile("(?:" + spelled + ")(.)", options)) : Optional.empty(),
-                    captures,
-                    mended,
-                    mended || longest || !parts.contains(Greediness.GREEDY));
+                    captures);
         } catch (PatternSyntaxException invalid) {
             throw new SqlException(
                     SqlState.INVALID_REGULAR_EXPRESSION, "invalid regular expression: " + invalid.getDescription());
@@ -113,20 +103,20 @@ public final class RegularExpression {
         return compiled;
     }
 
-    private static List<String> tokensInRe2(String source, boolean mended) {
+    private static List<String> tokensInRe2(String source) {
         return Greediness.TOKEN
                 .matcher(source)
                 .results()
-                .map(token -> inRe2(token.group(), mended))
+                .map(token -> inRe2(token.group()))
                 .toList();
     }
 
     /** RE2's own class of spaces lacks the vertical tab, and that of controls all beyond ASCII. It takes {@code {01}} for text. */
-    private static String inRe2(String token, boolean mended) {
+    private static String inRe2(String token) {
         if (token.equals("\\y")) {
             return "\\b";
         }
-        if (mended && token.startsWith("{")) {
+        if (token.startsWith("{")) {
             return LEADING_ZEROS.matcher(token).replaceAll("");
         }
         String spelled = ESCAPE.matcher(token).replaceAll(escape -> switch (escape.group()) {
@@ -134,7 +124,7 @@ public final class RegularExpression {
             case "\\S" -> "[:^space:]";
             default -> "$0";
         });
-        if (mended && token.indexOf(CONTROLS) > 0) {
+        if (token.indexOf(CONTROLS) > 0) {
             return spelled.replace(CONTROLS, "\\x80-\\x9f" + CONTROLS);
         }
         return token.startsWith("\\") && !spelled.equals(token) ? "[" + spelled + "]" : spelled;
@@ -265,9 +255,6 @@ public final class RegularExpression {
 
     private Matches matcher(String text) {
         Programs compiled = programs();
-        if (!compiled.knowsExtents) {
-            throw unsupported();
-        }
         return new Matches(compiled.pattern, compiled.withNextCharacter, compiled.captures, subject(text), text);
     }
 
