@@ -64,6 +64,7 @@ final class FixtureMaker {
             case OF_40F579D, OF_3E0D3305_AT_LEVEL_1 -> "40f579d";
             case OF_3E0D3305 -> "3e0d3305";
             case OF_B213AC10 -> "b213ac10";
+            case OF_F18330BA -> "f18330ba";
         };
     }
 
@@ -72,7 +73,7 @@ final class FixtureMaker {
     }
 
     private boolean hasRunFiles() {
-        return fixture == ReleaseFixture.OF_B213AC10;
+        return fixture.compareTo(ReleaseFixture.OF_B213AC10) >= 0;
     }
 
     private Path launcher(String commit) {

@@ -5,7 +5,6 @@ import dev.shunt.testing.ReleaseFixture;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.sql.SQLException;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -24,12 +23,13 @@ class ReleasedBackupsIT {
         }
     }
 
-    @Test
-    void soDoesOneOfFiles(@TempDir Path folder) throws IOException, SQLException {
+    @ParameterizedTest
+    @EnumSource(from = "OF_B213AC10")
+    void soDoesOneOfFiles(ReleaseFixture fixture, @TempDir Path folder) throws IOException, SQLException {
         try (var cluster = LocalCluster.start(folder, 1)) {
-            var checks = new FixtureChecks(cluster, ReleaseFixture.OF_B213AC10.expected());
+            var checks = new FixtureChecks(cluster, fixture.expected());
 
-            checks.require("restore", ReleaseFixture.OF_B213AC10.fileBackup().toString());
+            checks.require("restore", fixture.fileBackup().toString());
 
             checks.contents(folder);
         }

@@ -20,8 +20,10 @@ public enum ReleaseFixture {
     /** 40f579d founded it, and nobody ran {@code upgrade --finish}. */
     OF_3E0D3305_AT_LEVEL_1("3e0d3305-level-1"),
     OF_3E0D3305("3e0d3305"),
-    /** Its folders open as they are. */
-    OF_B213AC10("b213ac10");
+    /** Its folders open as they are, at feature level 4. */
+    OF_B213AC10("b213ac10"),
+    /** At feature level 5. */
+    OF_F18330BA("f18330ba");
 
     public static final int NODES = 3;
     public static final int SHARDS = 4;
