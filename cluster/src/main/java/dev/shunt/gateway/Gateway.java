@@ -144,9 +144,6 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Catalog latestCatalog() {
-        if (featureLevel() < 5) {
-            return Database.super.latestCatalog();
-        }
         long version = coordinator.ask(ToCoordinator.READABLE_VERSION, null);
         LayoutCache.Version known = layouts.newest();
         return (known.name().version() >= version ? known : layouts.get(LayoutCache.Name.withoutHolds(version)))
@@ -172,7 +169,7 @@ public final class Gateway implements Database, Worker.Readers {
     public boolean mayHaveBeenReplaced(List<Write.KeyRead> counted) {
         var keys = new KeysRead.Builder();
         counted.forEach(keys::add);
-        return shape.get().featureLevel() >= 5 && coordinator.ask(ToCoordinator.REPLACED, keys.build());
+        return coordinator.ask(ToCoordinator.REPLACED, keys.build());
     }
 
     @Override
@@ -228,7 +225,7 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public boolean isLoadAwaited(CommitPoint from) {
-        return shape.get().featureLevel() < 5 || coordinator.ask(ToCoordinator.IS_AWAITED, from);
+        return coordinator.ask(ToCoordinator.IS_AWAITED, from);
     }
 
     @Override
@@ -294,7 +291,7 @@ public final class Gateway implements Database, Worker.Readers {
 
     @Override
     public Optional<List<Long>> lockHolders() {
-        return Optional.of(locks.holders()).filter(_ -> shape.get().featureLevel() >= 5);
+        return Optional.of(locks.holders());
     }
 
     @Override

@@ -71,7 +71,7 @@ public final class RelayingTransport implements Transport {
 
     private <Q, R> Optional<CompletableFuture<R>> relay(NodeId to, Endpoint<Q, R> endpoint, Q request) {
         Set<NodeId> silent = RELAYED.containsKey(endpoint.name()) ? direct.silentPeers() : Set.of();
-        if (!silent.contains(to) || shape.get().featureLevel() < LEVEL) {
+        if (!silent.contains(to)) {
             return Optional.empty();
         }
         List<NodeId> thirds = shape.get().nodes().stream()

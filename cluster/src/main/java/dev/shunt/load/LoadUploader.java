@@ -60,7 +60,7 @@ public final class LoadUploader {
         for (NodeId node : usable) {
             List<LoadFile> held =
                     files.stream().filter(file -> file.holders().contains(node)).toList();
-            if (!held.isEmpty() && shape.featureLevel() >= LoadFiles.CHECK_LEVEL) {
+            if (!held.isEmpty()) {
                 CompletableFuture<Void> check = loadFiles.check(node, held).exceptionally(_ -> null);
                 long bytes = held.stream().mapToLong(LoadFile::bytes).sum();
                 loop.schedule(

@@ -73,9 +73,8 @@ public final class Upload {
         return slice.bytes() >= sliceBytes() || (!isHuge() && slice.rows() >= routes.sliceRows());
     }
 
-    /** Empty while the coordinator may be too old to be told of them. */
     public Optional<Long> rowsToTell() {
-        return Optional.of(rows + slice.rows()).filter(_ -> routes.shape().featureLevel() >= 5);
+        return Optional.of(rows + slice.rows());
     }
 
     /** Sends what was added since the last call, which takes memory until the result completes. */

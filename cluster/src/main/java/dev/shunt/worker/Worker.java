@@ -39,7 +39,7 @@ public final class Worker {
 
         int featureLevel();
 
-        /** Empty below feature level 5. */
+        /** Empty if it cannot tell. */
         default Optional<List<Long>> lockHolders() {
             return Optional.empty();
         }

@@ -49,10 +49,7 @@ final class Accounts {
             throw changedMeanwhile();
         }
         Users changed = users.after(change, hasGrants(), isInRestore());
-        Users next = request.changeId()
-                .filter(_ -> term.shape().featureLevel() >= Users.LAST_CHANGES_LEVEL)
-                .map(id -> changed.madeBy(id, users))
-                .orElse(changed);
+        Users next = request.changeId().map(id -> changed.madeBy(id, users)).orElse(changed);
         return term.append(new Step.ChangeUsers(next)).thenApply(verdict -> {
             if (!verdict.applied()) {
                 throw changedMeanwhile();
@@ -74,14 +71,11 @@ final class Accounts {
     }
 
     private Predicate<String> hasGrants() {
-        return term.shape().featureLevel() >= Users.DROPPED_NAMES_LEVEL
-                ? Grantees.in(term.state().journal())::contains
-                : _ -> false;
+        return Grantees.in(term.state().journal())::contains;
     }
 
     private boolean isInRestore() {
-        return term.shape().featureLevel() >= Users.DROPPED_NAMES_LEVEL
-                && term.state().isInRestore();
+        return term.state().isInRestore();
     }
 
     private static SqlException changedMeanwhile() {

@@ -96,14 +96,12 @@ public final class Membership {
         if (reshaping || shape.version() == 0 || !roster.isSettled()) {
             return;
         }
-        if (shape.featureLevel() >= ClusterShape.CERTIFICATES_LEVEL) {
-            // Long before a drain, as the node may be dead by then.
-            ClusterShape certified = shape.withCertificates(term.transport()::certificateOf);
-            if (!certified.places().equals(shape.places())) {
-                reshaping = true;
-                term.afterwards(record(term, certified), () -> reshaping = false);
-                return;
-            }
+        // Long before a drain, as the node may be dead by then.
+        ClusterShape certified = shape.withCertificates(term.transport()::certificateOf);
+        if (!certified.places().equals(shape.places())) {
+            reshaping = true;
+            term.afterwards(record(term, certified), () -> reshaping = false);
+            return;
         }
         shape.nodes(MembershipState.JOINING).stream()
                 .filter(this::hasJoined)

@@ -38,8 +38,7 @@ public final class SurvivingUsers {
     /** Completes once the ledger's users can be relied on. If it fails, the next call tries again. */
     public CompletableFuture<Void> adopted() {
         if (term.number() < ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH
-                || term.number() <= term.state().users().version()
-                || term.shape().featureLevel() < Step.AdoptUsers.LEVEL) {
+                || term.number() <= term.state().users().version()) {
             return CompletableFuture.completedFuture(null);
         }
         if (adoption.isDone()) {

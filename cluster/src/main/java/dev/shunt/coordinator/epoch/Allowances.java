@@ -31,7 +31,7 @@ final class Allowances {
     Optional<Duration> grant(List<StoreId> untried, CommitPoint until, boolean isReplay) {
         boolean again = !term.ledger().latest().point().covers(usedUpAt);
         Duration time = again ? WorkLimit.ALLOWANCE.dividedBy(4) : WorkLimit.ALLOWANCE;
-        current = untried.isEmpty() || (isReplay && !again) || term.shape().featureLevel() < WorkLimit.ALLOWANCE_LEVEL
+        current = untried.isEmpty() || (isReplay && !again)
                 ? Optional.empty()
                 : Optional.of(
                         new Allowance(time, untried, again, until, term.loop().now()));

@@ -71,7 +71,7 @@ public final class CatchUps {
 
     /** The cluster's own rebuild may not: its view would only be set aside again, and must not hold up the others each time. */
     boolean mayFallBehind(RunningMigration running) {
-        return running.canBeRequeued() && term.shape().featureLevel() >= 5;
+        return running.canBeRequeued();
     }
 
     /** Call it between generations, when these writes were too much for those stores. {@code reason} completes the word "because". */

@@ -56,8 +56,7 @@ record CheckpointCopies(LeaderTerm term, Roster roster, List<NodeId> leaders) {
                 roster.holders(shard, elsewhere).isEmpty() ? sufficient : elsewhere,
                 spares.stream().findFirst(),
                 Optional.of(spares)
-                        .filter(_ ->
-                                term.shape().outlivesTwoDisks() && term.shape().featureLevel() >= 5)
+                        .filter(_ -> term.shape().outlivesTwoDisks())
                         .map(first -> withAllOthers(first, leader, usable)));
     }
 

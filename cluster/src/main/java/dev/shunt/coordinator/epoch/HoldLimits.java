@@ -47,22 +47,17 @@ final class HoldLimits {
                             && bytes > MOST_OF_THE_LIMIT * limit)
                     .map(limit -> running.isHeldButBehind() || catchUps.hasFallenBehind(running)
                             ? new Step.Requeue(id, AFTER_A_CATCH_UP, term.loop().wallMillis())
-                            : outgrown(term, id, bytes, limit))
+                            : outgrown(id, bytes, limit))
                     .ifPresent(step -> term.afterwards(term.append(step), () -> {}));
         }
     }
 
-    private static Step outgrown(LeaderTerm term, long id, long bytes, long limit) {
+    private static Step outgrown(long id, long bytes, long limit) {
         String reason =
                 "it came to need %s of disk while it was held, with the copy that a merge makes, and --max-disk is %s."
                         .formatted(Units.size(bytes), Units.size(limit));
-        return term.shape().featureLevel() >= 5
-                ? new Step.FreeHold(
-                        id, reason + " So its rows were freed, and cannot be read. shunt promote builds them again")
-                : new Step.RollBack(
-                        id,
-                        reason + " Apply it again with a larger limit",
-                        term.loop().wallMillis());
+        return new Step.FreeHold(
+                id, reason + " So its rows were freed, and cannot be read. shunt promote builds them again");
     }
 
     private static long most(Map<NodeId, Long> bytes) {

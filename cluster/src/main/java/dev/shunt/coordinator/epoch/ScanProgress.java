@@ -57,9 +57,6 @@ final class ScanProgress {
 
     /** Logs what one migration read in the last epoch, and returns the part of its progress that the next checkpoint is to record. */
     FillProgress log(FillProgress progress, Set<Integer> fills) {
-        if (term.shape().featureLevel() < Step.RecordScans.LEVEL) {
-            return progress;
-        }
         if (!progress.rowsScannedByFill().isEmpty()) {
             uncommitted++;
             workers.record(new Step.RecordScans(progress), () -> uncommitted--);

@@ -122,9 +122,8 @@ final class Stamper {
                 term.loop().wallMillis(),
                 whole,
                 readers,
-                Optional.of(true).filter(_ -> term.shape().featureLevel() >= 5),
-                Optional.of(term.loop().since(beganAt).toMillis())
-                        .filter(_ -> term.shape().featureLevel() >= 5));
+                Optional.of(true),
+                Optional.of(term.loop().since(beganAt).toMillis()));
     }
 
     boolean hasStampToGive() {

@@ -46,7 +46,7 @@ final class KeyCounter {
             return CompletableFuture.completedFuture(new Survey(soFar, true));
         }
         KeyScan scan = scans.getFirst();
-        return (term.shape().featureLevel() >= 5 ? recallOrScan(scan) : scan(scan))
+        return recallOrScan(scan)
                 .exceptionally(failure -> uncounted(Futures.cause(failure), budget))
                 .thenComposeAsync(
                         keys -> keys.map(all ->

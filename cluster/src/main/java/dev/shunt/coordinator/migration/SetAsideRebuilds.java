@@ -186,8 +186,6 @@ public final class SetAsideRebuilds {
         Migration migration = running.migration();
         return term.loop().wallMillis() - own.submission().atMillis() >= PATIENCE.toMillis()
                 && !running.progress().finished()
-                // Below that level, the views that it has stopped could no longer be read.
-                && (running.standstill().isEmpty() || term.shape().featureLevel() >= 5)
                 && running.canBeRequeued()
                 && !migration.claim().changesSameViewsAs(own.claim())
                 && !madeWay.contains(migration.id())

@@ -38,9 +38,9 @@ final class Swaps {
     }
 
     /** All that a finding depends on. */
-    private record Question(PlanId plan, long version, int featureLevel) {
+    private record Question(PlanId plan, long version) {
         Optional<Step.MergedText> carrying(Supplier<FileEdits> files) {
-            return featureLevel >= 5 ? Optional.of(new Step.MergedText(version, files.get())) : Optional.empty();
+            return Optional.of(new Step.MergedText(version, files.get()));
         }
     }
 
@@ -132,7 +132,7 @@ final class Swaps {
         findings.keySet()
                 .removeIf(question -> question.version != journal.live().number()
                         || journal.running(question.plan.migration()).isEmpty());
-        if (!hasLookedAtText && !appending && term.shape().featureLevel() >= 5) {
+        if (!hasLookedAtText && !appending) {
             hasLookedAtText = true;
             mendText(journal.live());
         }
@@ -162,7 +162,6 @@ final class Swaps {
     }
 
     private Question questionOf(RunningMigration ready, Journal journal) {
-        return new Question(
-                PlanId.of(ready), journal.live().number(), term.shape().featureLevel());
+        return new Question(PlanId.of(ready), journal.live().number());
     }
 }

@@ -4,7 +4,6 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Step;
-import dev.shunt.protocol.Lease;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
@@ -104,8 +103,7 @@ public final class Prober {
         if (thirds.isEmpty()
                 || term.hasEnded()
                 || roster.reports().containsKey(node)
-                || term.shape().membershipStateOf(node) == MembershipState.REMOVED
-                || term.shape().featureLevel() < ToWorker.RelayedProbe.LEVEL) {
+                || term.shape().membershipStateOf(node) == MembershipState.REMOVED) {
             beingRelayedTo.remove(node);
             roster.heardThroughAnother(node, Optional.empty());
             return;
@@ -192,8 +190,7 @@ public final class Prober {
                 term.ledger().keptFiles(),
                 relieved(),
                 isLetGo,
-                Optional.of(term.loop().now().toNanos())
-                        .filter(_ -> term.shape().featureLevel() >= Lease.LEVEL));
+                Optional.of(term.loop().now().toNanos()));
     }
 
     /** A node that a new coordinator has yet to hear from is not silent, and may still serve reads from before a handover. */

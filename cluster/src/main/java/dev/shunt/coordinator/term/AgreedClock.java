@@ -2,7 +2,6 @@ package dev.shunt.coordinator.term;
 
 import dev.shunt.admin.ClusterTime;
 import dev.shunt.loop.EventLoop;
-import dev.shunt.protocol.Lease;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -98,10 +97,7 @@ public final class AgreedClock {
             jumpSeenAt = Optional.of(loop.now());
         }
         wasConfirmed |= isConfirmed;
-        isSet = isSet
-                || isConfirmed
-                || shape.get().featureLevel() < Lease.LEVEL
-                || hasPassed(peers.isEmpty() ? PATIENCE : SLOWEST_ANSWER, startedAt);
+        isSet = isSet || isConfirmed || hasPassed(peers.isEmpty() ? PATIENCE : SLOWEST_ANSWER, startedAt);
     }
 
     private void follow(long median) {

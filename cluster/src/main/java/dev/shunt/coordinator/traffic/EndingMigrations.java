@@ -76,7 +76,7 @@ final class EndingMigrations {
         }
         // One migration after another must not keep it out.
         waitsUntil.keySet().retainAll(term.ledger().openLoads());
-        long longest = Math.max(LONGEST_WAIT.toMillis(), term.shape().featureLevel() >= 5 ? millisToWait.get() : 0);
+        long longest = Math.max(LONGEST_WAIT.toMillis(), millisToWait.get());
         Duration now = term.loop().now();
         return now.compareTo(waitsUntil.computeIfAbsent(load, _ -> now.plusMillis(longest))) < 0;
     }

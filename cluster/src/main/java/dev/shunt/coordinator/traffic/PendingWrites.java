@@ -235,10 +235,7 @@ public final class PendingWrites {
     private PendingChanges rows(HashedKeys keys, Frontier frontier) {
         boolean isLocked = locked.among(keys.bounds(), keys.hashes()).length > 0;
         var unknown = new PendingChanges(
-                frontier,
-                Optional.empty(),
-                index.end(),
-                Optional.of(true).filter(_ -> isLocked && term.shape().featureLevel() >= 5));
+                frontier, Optional.empty(), index.end(), Optional.of(true).filter(_ -> isLocked));
         if (isLocked || mayHaveBeenLoaded(keys, frontier)) {
             return unknown;
         }

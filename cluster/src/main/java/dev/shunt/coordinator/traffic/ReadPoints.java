@@ -133,7 +133,7 @@ public final class ReadPoints {
 
     /** The schema {@code held} is made of the holds that are served, so it has the live definitions of what any other changes. */
     private Optional<Map<String, Long>> unreadyHolds(Publication publication, ClusterState state) {
-        return publication.held().isEmpty() || term.shape().featureLevel() < 5
+        return publication.held().isEmpty()
                 ? Optional.empty()
                 : Optional.of(state.journal().changedByHoldsOtherThan(publication.held()));
     }

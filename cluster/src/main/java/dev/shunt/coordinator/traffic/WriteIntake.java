@@ -251,10 +251,7 @@ public final class WriteIntake {
         if (roster.isDiskFull(0)) {
             return Reason.DISK_FULL;
         }
-        return term.shape().featureLevel() >= 5
-                        && newLargeLoadOf(part).filter(this::waitsForAMigration).isPresent()
-                ? Reason.LOCKED
-                : Reason.BEHIND;
+        return newLargeLoadOf(part).filter(this::waitsForAMigration).isPresent() ? Reason.LOCKED : Reason.BEHIND;
     }
 
     private Optional<LoadManifest> newLargeLoadOf(WritePart part) {

@@ -10,7 +10,6 @@ import dev.shunt.topology.Peer;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,7 +23,7 @@ class AgreedClockTest {
     @ParameterizedTest
     @ValueSource(longs = {DAY, -DAY})
     void oneOfThreeClocksNeverMovesTheTime(long error) {
-        AgreedClock clock = clockOf(3, 5);
+        AgreedClock clock = clockOf(3);
         run(clock, 1, 0, 0, 0);
 
         run(clock, 60, error, 0, 0);
@@ -37,7 +36,7 @@ class AgreedClockTest {
     @ParameterizedTest
     @ValueSource(longs = {DAY, -DAY})
     void norDoesItWhileAnotherNodeIsDown(long error) {
-        AgreedClock clock = clockOf(3, 5);
+        AgreedClock clock = clockOf(3);
         run(clock, 1, 0, 0);
 
         run(clock, 60, error, 0);
@@ -49,7 +48,7 @@ class AgreedClockTest {
     @ValueSource(longs = {DAY, -DAY})
     void aNewCoordinatorDoesNotTrustItsOwnClock(long error) {
         ownError = error;
-        AgreedClock clock = clockOf(3, 5);
+        AgreedClock clock = clockOf(3);
         assertThat(clock.time()).isEmpty();
 
         run(clock, 2, error, 0);
@@ -64,7 +63,7 @@ class AgreedClockTest {
     @ParameterizedTest
     @ValueSource(longs = {DAY, -DAY})
     void aSoleNodeFollowsOnlyAJumpThatLasts(long error) {
-        AgreedClock clock = clockOf(1, 5);
+        AgreedClock clock = clockOf(1);
         run(clock, 1, 0);
 
         run(clock, 9, error);
@@ -77,18 +76,12 @@ class AgreedClockTest {
         assertThat(clock.time()).contains(time(error, true));
     }
 
-    @Test
-    void besideAnOlderReleaseItsOwnClockServesButConfirmsNothing() {
-        assertThat(clockOf(3, 4).time()).contains(time(0, false));
-    }
-
-    private AgreedClock clockOf(int nodes, int featureLevel) {
+    private AgreedClock clockOf(int nodes) {
         ClusterShape shape = new ClusterShape(
-                        IntStream.range(0, nodes)
-                                .mapToObj(node -> new Peer(new NodeId(node), "host", "127.0.0.1", node))
-                                .toList(),
-                        1)
-                .atFeatureLevel(featureLevel);
+                IntStream.range(0, nodes)
+                        .mapToObj(node -> new Peer(new NodeId(node), "host", "127.0.0.1", node))
+                        .toList(),
+                1);
         return new AgreedClock(new Clocks(), () -> shape, START.toEpochMilli());
     }
 

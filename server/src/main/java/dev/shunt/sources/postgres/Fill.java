@@ -18,8 +18,6 @@ record Fill(
         List<String> after,
         long rows,
         @Since(5) Optional<List<String>> rounded) {
-    /** An earlier release would take such a one for that of an added table. */
-    static final int LEVEL_OF_ROUNDED = 5;
 
     static Fill of(List<Integer> slots, long from) {
         return new Fill(slots, from, List.of(), 0, Optional.empty());

@@ -189,8 +189,7 @@ public final class PostgresReader {
 
     private static Copy afterWidening(Copy copy, Origin origin, Sink sink) {
         Target target = origin.target();
-        if (sink.featureLevel() < Fill.LEVEL_OF_ROUNDED
-                || sink.hasStaleRows(target)
+        if (sink.hasStaleRows(target)
                 || sink.inheritedRows(target).isPresent()
                 || copy.fill().filter(Fill::bringsRows).isPresent()) {
             return copy.unfinished();
