@@ -618,7 +618,7 @@ public final class Admissions {
                                         journal.versionAfter(running).sources(),
                                         old.hold())
                                 .map(plan -> plan.withObstacle(
-                                        Set.of(ChangeClass.GREEN), "its patch was too much for an epoch"))
+                                        Set.of(ChangeClass.GREEN), "its patch was too much for a node"))
                                 .filter(plan ->
                                         saferThan(plan, journal, request).isEmpty()),
                         background)
