@@ -33,7 +33,8 @@ import java.util.stream.Collectors;
  * The dataflows during and after a change.
  *
  * <p>A part is built only if something would need it even with every live part fed as it is now. After that, a live
- * part takes the edges of its new definition wherever those need nothing more. So a rewording builds nothing, and state
+ * part takes the edges of its new definition wherever those need nothing more, or only the copies that let it leave a store
+ * which is being replaced. So a rewording builds nothing, and state
  * that an earlier change left behind goes as soon as nothing has to read it. A part that the change does not concern takes
  * them only if that frees something, or plans that have nothing to do with each other would overlap in it.
  */
@@ -197,6 +198,7 @@ public final class Transition {
             boolean available = next.readBy(edges).stream().allMatch(read -> live.has(read) || needed.contains(read));
             available = available
                     && (edges.equals(live.edgesInto(part))
+                            || leavesForSuccessor(live.edgesInto(part), edges)
                             || edges.stream().allMatch(edge -> CopyPlacer.needsNothingNew(edge, id -> id, reuse)));
             boolean sameInputs = inputs(edges).equals(inputs(live.edgesInto(part)));
             if (available && !spared.contains(part) && (sameInputs || !next.dependsOn(edges, part.store()))) {
@@ -209,6 +211,19 @@ public final class Transition {
             }
         }
         return next;
+    }
+
+    /**
+     * Whether the new edges read a store that this change makes anyway, and the old ones a store that no definition asks for any
+     * more. Moving is then worth new copies: otherwise both stores would stay, each with its own, and no later edit could pair
+     * the old edges with its new ones.
+     */
+    private boolean leavesForSuccessor(List<Edge> before, List<Edge> after) {
+        Circuit live = reuse.live().circuit();
+        return inputs(after).stream().flatMap(List::stream).anyMatch(store -> !live.has(store))
+                && inputs(before).stream()
+                        .flatMap(List::stream)
+                        .anyMatch(store -> live.store(store) instanceof Store.Derived && !reuse.isClaimed(store));
     }
 
     /** The parts that serve no edited view, and whose live edges read only what stays as it is anyway. */
