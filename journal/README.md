@@ -80,6 +80,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 ## Migrations
 - [A migration is a change of dataflow, and replay uses only the newest](declarative-dataflow.md)
 - [Every plan is rehearsed before it is admitted](rehearsal.md)
+- [A rehearsal searches for rows that reach each view](rehearsals-that-see.md)
 - [Reuse as a list of rules, and the edits that real projects make](rules-and-real-edits.md)
 - [Unit tests and data tests of a graph](testing-a-graph.md)
 - [Revert without recomputing](retaining-the-prior-version.md)

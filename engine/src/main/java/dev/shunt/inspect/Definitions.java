@@ -26,7 +26,7 @@ public final class Definitions {
     private Definitions() {}
 
     /** The relation and all within it, from left to right. */
-    static Stream<Relation> parts(Relation relation) {
+    public static Stream<Relation> parts(Relation relation) {
         return Stream.concat(Stream.of(relation), relation.inputs().stream().flatMap(Definitions::parts));
     }
 

@@ -103,7 +103,18 @@ final class ColumnValues {
         return any(!oddities.isEmpty() && random.nextInt(6) == 0 ? oddities : common, random);
     }
 
-    private static Object any(List<Object> values, Random random) {
+    /** A value with which a row is likely to get through joins and filters, unless an edited filter stops it. */
+    Object drawLikely(Random random) {
+        if (!failingAnEdit.isEmpty() && random.nextInt(6) == 0) {
+            return any(failingAnEdit, random);
+        }
+        if (!passing.isEmpty()) {
+            return any(random.nextBoolean() ? best : passing, random);
+        }
+        return any(isTested() && random.nextBoolean() ? nearConstants : common, random);
+    }
+
+    static <T> T any(List<T> values, Random random) {
         return values.get(random.nextInt(values.size()));
     }
 }

@@ -53,6 +53,14 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
                 only(needed, next.dataflow()));
     }
 
+    /** For drawing rows. A row that passes a check's filter makes its view fail, and so hides that view and all below it. */
+    Excerpt withoutChecks() {
+        UnaryOperator<Dataflow> unchecked = dataflow -> new Dataflow(dataflow.stores().stream()
+                .filter(store -> !(store instanceof Store.Check))
+                .toList());
+        return new Excerpt(views, unchecked.apply(before), unchecked.apply(transition), unchecked.apply(after));
+    }
+
     /** The columns of all its stores and views together. */
     int width() {
         return transition.stores().stream().mapToInt(Excerpt::widthOf).sum()

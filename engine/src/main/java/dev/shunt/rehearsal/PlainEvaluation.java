@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.inspect.Definitions;
 import dev.shunt.query.GivenRows;
 import dev.shunt.query.QueryRunner;
+import dev.shunt.query.operator.Cursors;
 import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCursor;
@@ -60,6 +61,11 @@ final class PlainEvaluation {
         return evaluate(definition);
     }
 
+    /** How many rows it has, but no more than so many. */
+    int count(int most) {
+        return rowsOf(Cursors.slice(run(definition), 0, most)).size();
+    }
+
     /** Whether SQL leaves the answer open: an order has ties, or the answer depends on the order in which rows are read. */
     boolean hasOtherAnswers() {
         if (Definitions.ties(definition).anyMatch(ties -> !evaluate(ties).isEmpty())) {
@@ -77,6 +83,10 @@ final class PlainEvaluation {
     }
 
     private List<Object[]> evaluate(Relation query) {
-        return rowsOf(new QueryRunner(new MemoryAllowance(MOST_BYTES)).run(query, List.of(), given));
+        return rowsOf(run(query));
+    }
+
+    private RowCursor run(Relation query) {
+        return new QueryRunner(new MemoryAllowance(MOST_BYTES)).run(query, List.of(), given);
     }
 }

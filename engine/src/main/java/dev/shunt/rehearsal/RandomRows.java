@@ -52,6 +52,55 @@ final class RandomRows {
         return this;
     }
 
+    /** Rows that are likely to meet in joins and pass filters, with the table's columns in their declared order. Nothing is written. */
+    List<Object[]> likelyRows(Catalog.Writable table) {
+        List<Integer> key = table.definition().primaryKey();
+        var rows = new ArrayList<Object[]>();
+        for (int number = 0; number < keys; number++) {
+            var row = new Object[table.slots().size()];
+            for (int position = 0; position < row.length; position++) {
+                row[position] = key.equals(List.of(position))
+                        ? numbered(table.definition().columns().get(position).type())
+                                .get(number)
+                        : valuesOf(table, position).drawLikely(random);
+            }
+            rows.add(row);
+        }
+        return rows;
+    }
+
+    ColumnValues valuesOf(Catalog.Writable table, int position) {
+        return valuesOf(
+                new StoredColumn(table.store().id(), table.slots().get(position)),
+                table.definition().columns().get(position).type());
+    }
+
+    /**
+     * Replaces all rows of a table. The new ones have the columns of {@code shape}, which may be another version of it. Those that it
+     * lacks are drawn.
+     */
+    List<RowChange> replace(Catalog.Writable table, Catalog.Writable shape, List<Object[]> rows) {
+        var changes = new ArrayList<>(deletes(table, 1));
+        for (Object[] row : rows) {
+            Object[] slots = row(table, random.nextInt(keys));
+            for (int position = 0; position < table.slots().size(); position++) {
+                int slot = table.slots().get(position);
+                int given = shape.slots().indexOf(slot);
+                if (given >= 0 && holdsSameValues(table, position, shape, given)) {
+                    slots[slot] = row[given];
+                }
+            }
+            changes.add(upsert(table, slots, keysOf(table)));
+        }
+        return changes;
+    }
+
+    private static boolean holdsSameValues(Catalog.Writable one, int position, Catalog.Writable other, int given) {
+        ColumnDefinition column = one.definition().columns().get(position);
+        ColumnDefinition otherColumn = other.definition().columns().get(given);
+        return column.type().equals(otherColumn.type()) && column.notNull() == otherColumn.notNull();
+    }
+
     /** From now on, doubles and intervals are as large as they can be. False if no table has any. */
     boolean turnToExtremes() {
         extreme = numbered.keySet().stream()

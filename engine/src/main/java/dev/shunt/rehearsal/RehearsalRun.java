@@ -51,13 +51,37 @@ final class RehearsalRun {
 
     /** Throws whatever the engine does on the live version, as that says nothing of the plan. */
     Optional<RehearsalOutcome.Failed> run() {
+        return run(writes(live, 1, 0), _ -> Optional.empty());
+    }
+
+    /** The same for tables that start with these rows, and have them again at the first comparison. */
+    Optional<RehearsalOutcome.Failed> runOn(DrawnGraph found) {
+        return run(writes(live, table -> replace(table, found)), sandbox -> {
+            sandbox.write(excerpt.after(), writes(next, table -> replace(table, found)));
+            return compareAll(sandbox);
+        });
+    }
+
+    private List<RowChange> replace(Catalog.Writable table, DrawnGraph found) {
+        return next.catalog().tables().entrySet().stream()
+                .filter(later ->
+                        later.getValue().store().id().equals(table.store().id()))
+                .findFirst()
+                .map(later -> rows.replace(table, later.getValue(), found.rowsOf(later.getKey())))
+                .orElseGet(() -> rows.upserts(table, 1));
+    }
+
+    private Optional<RehearsalOutcome.Failed> run(
+            List<RowChange> firstRows, Function<Sandbox, Optional<RehearsalOutcome.Failed>> afterSwap) {
         try (var sandbox = new Sandbox()) {
             sandbox.fill(excerpt.before(), List.of());
-            sandbox.write(excerpt.before(), writes(live, 1, 0));
+            sandbox.write(excerpt.before(), firstRows);
             try {
                 sandbox.fill(excerpt.transition(), writes(live, 0.15, 0.05));
                 reproduction.swap();
-                return writeAndCompare(sandbox, 0.2, 0.3)
+                return afterSwap
+                        .apply(sandbox)
+                        .or(() -> writeAndCompare(sandbox, 0.2, 0.3))
                         .or(() -> writeAndCompare(sandbox, 0, 1))
                         .or(() -> overflow(sandbox));
             } catch (CompletionException failure) {
@@ -83,6 +107,10 @@ final class RehearsalRun {
 
     private Optional<RehearsalOutcome.Failed> writeAndCompare(Sandbox sandbox, double written, double deleted) {
         sandbox.write(excerpt.after(), writes(next, written, deleted));
+        return compareAll(sandbox);
+    }
+
+    private Optional<RehearsalOutcome.Failed> compareAll(Sandbox sandbox) {
         var contents = new HashMap<String, Optional<List<Object[]>>>();
         Function<String, Optional<List<Object[]>>> reader =
                 name -> contents.computeIfAbsent(name, _ -> read(sandbox, next.catalog(), name));
@@ -151,11 +179,15 @@ final class RehearsalRun {
 
     /** Deletes and then writes about these shares of each table. */
     private List<RowChange> writes(GraphVersion version, double written, double deleted) {
+        return writes(version, table -> Lists.concatenate(rows.deletes(table, deleted), rows.upserts(table, written)));
+    }
+
+    private List<RowChange> writes(GraphVersion version, Function<Catalog.Writable, List<RowChange>> toTable) {
         Set<StoreId> used = excerpt.transition().storesById().keySet();
         var changes = new ArrayList<RowChange>();
         for (Catalog.Writable table : new TreeMap<>(version.catalog().tables()).values()) {
             if (used.contains(table.store().id())) {
-                List<RowChange> own = Lists.concatenate(rows.deletes(table, deleted), rows.upserts(table, written));
+                List<RowChange> own = toTable.apply(table);
                 reproduction.write(table, own);
                 changes.addAll(own);
             }

@@ -8,11 +8,14 @@ import dev.shunt.engine.program.Backfill;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -27,7 +30,7 @@ import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** Rehearses a plan within a time limit, with as many kinds of rows as it takes to compare its views. */
+/** Rehearses a plan with as many kinds of rows as it takes to compare its views, up to a number of runs of each kind. */
 public final class Rehearser {
     private static final Logger LOG = LoggerFactory.getLogger(Rehearser.class);
 
@@ -36,10 +39,16 @@ public final class Rehearser {
     private static final int FEW_KEYS = 5;
 
     private static final int MOST_DRAWS = 3;
+    private static final int MOST_SEARCHES = 3;
     private static final int MOST_CROWDS = 8;
     private static final int DRAWS_TO_CONFIRM = 20;
     /** The first build of a larger graph is rehearsed as far as this. */
     private static final int MOST_VIEWS = 300;
+
+    /** For a single run that does not end, as over a product of many tables. */
+    private static final Duration LONGEST_BESIDE_A_BUILD = Duration.ofMinutes(1);
+
+    static final CompletableFuture<Void> NO_BUILD = CompletableFuture.completedFuture(null);
 
     private final GraphVersion live;
     private final Plan plan;
@@ -71,11 +80,18 @@ public final class Rehearser {
 
     /** What has not been compared when the time is up counts as passed. */
     public RehearsalOutcome rehearse(Duration limit) {
+        return rehearse(limit, NO_BUILD);
+    }
+
+    /** The time is not up before the plan's state has been {@code built}, as nobody waits for the rehearsal until then. */
+    RehearsalOutcome rehearse(Duration limit, CompletableFuture<Void> built) {
         return within(
                 limit,
+                built,
                 () -> findHeldLiveStore()
                         .or(() -> run(ValueMix.AWKWARD, 0))
                         .or(this::runWithEasyHashes)
+                        .or(this::runWithSoughtRows)
                         .or(() -> sideBySide(
                                 MOST_DRAWS - 1, () -> !hasComparedMost(), draw -> run(ValueMix.PLAIN, draw + 1)))
                         .or(this::runWithCrowds));
@@ -91,17 +107,57 @@ public final class Rehearser {
                         ""));
     }
 
-    /** Only for the views that have stayed empty, as so many rows take time. */
-    private Optional<RehearsalOutcome.Failed> runWithCrowds() {
+    /** Rows that suit one view may empty another, so each round looks for those that are left. */
+    private Optional<RehearsalOutcome.Failed> runWithSoughtRows() {
         if (hasComparedAll()) {
             return Optional.empty();
         }
-        Excerpt rest = Excerpt.of(
+        var search = new RowSearch(new BothVersions(live, plan.next(), desired));
+        for (int round = 0; round < MOST_SEARCHES && !hasComparedAll(); round++) {
+            Excerpt rest = uncompared();
+            var rows = new RandomRows(ValueMix.PLAIN, KEYS, testsIn(rest, plan.next()), round);
+            int known = compared.size();
+            Optional<RehearsalOutcome.Failed> failed =
+                    search.rowsFor(rest.views(), rows).flatMap(found -> run(rest, rows, found, search));
+            if (failed.isPresent() || compared.size() == known) {
+                return failed;
+            }
+        }
+        return Optional.empty();
+    }
+
+    private Optional<RehearsalOutcome.Failed> run(Excerpt part, RandomRows rows, DrawnGraph found, RowSearch search) {
+        try {
+            var equal = new HashSet<String>();
+            Optional<RehearsalOutcome.Failed> failed =
+                    new RehearsalRun(live, plan.next(), part, rows, equal).runOn(found);
+            equal.stream().filter(view -> search.isTelling(view, found)).forEach(compared::add);
+            return failed;
+        } catch (CompletionException | BackgroundGuard.Overrun failure) {
+            LOG.debug("could not rehearse with the rows that were found", failure);
+            return Optional.empty();
+        }
+    }
+
+    private Map<TestedValues.StoredColumn, TestedValues.Tests> testsIn(Excerpt part, GraphVersion next) {
+        return TestedValues.of(part.withoutChecks(), live, next);
+    }
+
+    private Excerpt uncompared() {
+        return Excerpt.of(
                 live,
                 plan,
                 excerpt.views().stream()
                         .filter(view -> !compared.contains(view.name()))
                         .toList());
+    }
+
+    /** Only for the views that have stayed empty, as so many rows take time. */
+    private Optional<RehearsalOutcome.Failed> runWithCrowds() {
+        if (hasComparedAll()) {
+            return Optional.empty();
+        }
+        Excerpt rest = uncompared();
         List<Crowd> crowds = Crowd.of(rest, live, plan.next());
         return sideBySide(
                 Math.min(MOST_CROWDS, MOST_DRAWS * crowds.size()),
@@ -124,7 +180,7 @@ public final class Rehearser {
 
     private Optional<RehearsalOutcome.Failed> run(Excerpt part, Crowd crowd, int seed) {
         try {
-            var rows = new RandomRows(ValueMix.PLAIN, KEYS, TestedValues.of(part, live, plan.next()), seed);
+            var rows = new RandomRows(ValueMix.PLAIN, KEYS, testsIn(part, plan.next()), seed);
             return new RehearsalRun(live, plan.next(), part, rows.with(crowd), compared).run();
         } catch (CompletionException | BackgroundGuard.Overrun failure) {
             LOG.debug("could not rehearse with groups of {} rows", crowd.sizes(), failure);
@@ -172,10 +228,12 @@ public final class Rehearser {
     RehearsalOutcome rehearsePlainly(Duration limit) {
         return within(
                 limit,
+                NO_BUILD,
                 () -> IntStream.range(0, DRAWS_TO_CONFIRM)
                         .mapToObj(seed -> run(ValueMix.PLAIN, seed))
                         .flatMap(Optional::stream)
                         .findFirst()
+                        .or(this::runWithSoughtRows)
                         .or(this::runWithCrowds));
     }
 
@@ -198,7 +256,7 @@ public final class Rehearser {
     private Optional<RehearsalOutcome.Failed> run(GraphVersion next, Excerpt part, ValueMix mix, int seed) {
         for (int keys : List.of(KEYS, FEW_KEYS)) {
             try {
-                var rows = new RandomRows(mix, keys, TestedValues.of(part, live, next), seed);
+                var rows = new RandomRows(mix, keys, testsIn(part, next), seed);
                 return new RehearsalRun(live, next, part, rows, compared).run();
             } catch (CompletionException | BackgroundGuard.Overrun failure) {
                 LOG.debug("could not rehearse with {} rows in each table", keys, failure);
@@ -207,12 +265,22 @@ public final class Rehearser {
         return Optional.empty();
     }
 
-    private RehearsalOutcome within(Duration limit, Supplier<Optional<RehearsalOutcome.Failed>> rehearsal) {
+    private RehearsalOutcome within(
+            Duration limit, CompletableFuture<Void> built, Supplier<Optional<RehearsalOutcome.Failed>> rehearsal) {
         if (!excerpt.views().isEmpty()) {
-            var task = new FutureTask<>(() -> guarded(rehearsal));
+            var ended = new CompletableFuture<Void>();
+            var task = new FutureTask<>(() -> guarded(rehearsal)) {
+                @Override
+                protected void done() {
+                    ended.complete(null);
+                }
+            };
+            long start = System.nanoTime();
             Thread.ofPlatform().name("rehearsal").daemon().start(task);
             try {
-                Optional<RehearsalOutcome.Failed> failed = task.get(limit.toMillis(), TimeUnit.MILLISECONDS);
+                CompletableFuture.anyOf(ended, built).get(LONGEST_BESIDE_A_BUILD.toMillis(), TimeUnit.MILLISECONDS);
+                Optional<RehearsalOutcome.Failed> failed =
+                        task.get(limit.toNanos() - (System.nanoTime() - start), TimeUnit.NANOSECONDS);
                 if (failed.isPresent()) {
                     return failed.get();
                 }
@@ -220,7 +288,9 @@ public final class Rehearser {
                 if (!failures.isEmpty()) {
                     return failures.element();
                 }
-                LOG.info("the rehearsal was cut short after {} ms", limit.toMillis());
+                LOG.info(
+                        "the rehearsal was cut short after {} ms",
+                        Duration.ofNanos(System.nanoTime() - start).toMillis());
             } catch (ExecutionException failure) {
                 LOG.warn("could not rehearse a plan", failure.getCause());
             } catch (InterruptedException interrupted) {

@@ -13,6 +13,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -65,16 +66,16 @@ public final class RehearsingPlanner {
         if (plan.tables().isEmpty()) {
             return new Rehearsed(Optional.empty(), List.of());
         }
-        Verdict verdict = judge(planner, live, plan);
+        Verdict verdict = judge(planner, live, plan, Rehearser.NO_BUILD);
         return verdict.failure
                 .map(wrong -> replace(plan, wrong))
                 .orElseGet(() -> new Rehearsed(Optional.empty(), verdict.unreached));
     }
 
-    /** Only rehearses the plan, and looks for no other. */
-    public static Verdict judge(Planner planner, GraphVersion live, Plan plan) {
+    /** Only rehearses the plan, and looks for no other. It may go on for as long as the plan's state has not been {@code built}. */
+    public static Verdict judge(Planner planner, GraphVersion live, Plan plan, CompletableFuture<Void> built) {
         var rehearser = new Rehearser(live, plan, planner.read(plan.next().sources()));
-        if (!(rehearser.rehearse(plan.work().isEmpty() ? LIMIT_WITHOUT_WORK : LIMIT)
+        if (!(rehearser.rehearse(plan.work().isEmpty() ? LIMIT_WITHOUT_WORK : LIMIT, built)
                 instanceof RehearsalOutcome.Failed failed)) {
             return new Verdict(Optional.empty(), rehearser.unreached());
         }

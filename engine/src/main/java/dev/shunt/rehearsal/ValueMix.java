@@ -1,10 +1,13 @@
 package dev.shunt.rehearsal;
 
 import dev.shunt.expression.Expression;
+import dev.shunt.value.Date;
 import dev.shunt.value.Interval;
 import dev.shunt.value.SqlException;
+import dev.shunt.value.Timestamp;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
+import dev.shunt.value.ZonedTimestamp;
 import java.math.BigDecimal;
 import java.time.LocalDate;
 import java.util.List;
@@ -27,6 +30,9 @@ enum ValueMix {
             "2024-01-31 10:45",
             "2024-04-01 09:00",
             "2024-02-29 18:00");
+
+    /** In microseconds. */
+    private static final long HOUR = 3_600_000_000L;
 
     private final List<String> oddities;
 
@@ -94,6 +100,14 @@ enum ValueMix {
             case String text -> Stream.of(text.replace("%", ""));
             case Long integer -> Stream.of(integer, integer - 1, integer + 1);
             case BigDecimal number -> Stream.of(number, number.subtract(BigDecimal.ONE), number.add(BigDecimal.ONE));
+            case Date(int days) -> Stream.of(new Date(days), new Date(days - 1), new Date(days + 1));
+            case Timestamp(long micros) ->
+                Stream.of(new Timestamp(micros), new Timestamp(micros - HOUR), new Timestamp(micros + HOUR));
+            case ZonedTimestamp(long micros) ->
+                Stream.of(
+                        new ZonedTimestamp(micros),
+                        new ZonedTimestamp(micros - HOUR),
+                        new ZonedTimestamp(micros + HOUR));
             case Object other -> Stream.of(other);
         };
         return values.flatMap(value -> parse(ValueText.format(value), type).stream())

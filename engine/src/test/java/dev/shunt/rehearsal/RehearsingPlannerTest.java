@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -71,6 +72,39 @@ class RehearsingPlannerTest {
             })
     void rowsAreFoundThatPassANarrowFilter(String filter) {
         assertThat(rehearse(plan(planner, filter))).isEqualTo(new RehearsalOutcome.Passed(3, 3));
+    }
+
+    /** No column's own tests lead to such rows. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "amount > shop * 600",
+                "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING sum(amount) > 500 * max(id))",
+                "EXISTS (SELECT 1 FROM other o WHERE o.id > 900 * (abs(shop) + 1) + abs(amount))",
+                "shop IN (SELECT o.id FROM other o LEFT JOIN orders x ON x.shop = o.id WHERE coalesce(x.amount, 0) > 700 * o.id)"
+            })
+    void aWrongPatchIsFoundBehindATestOfSeveralColumns(String filter) {
+        aWrongPatchIsFoundBehindAHash(filter);
+    }
+
+    /** Some of the usual rows divide by zero in each draw. */
+    @Test
+    void rowsThatMakeAViewFailDoNotHideItOrThoseBelow() {
+        String filter = "100 / ((id - 1) * (id - 2) * (id - 3) * (id - 4) * (id - 5)) > -1000";
+
+        assertThat(rehearse(plan(planner, filter))).isEqualTo(new RehearsalOutcome.Passed(3, 3));
+        assertThat(rehearse(claiming(filter, plan(planner, filter + " AND id <> 9"))))
+                .isInstanceOf(RehearsalOutcome.Failed.class);
+    }
+
+    @Test
+    void aRehearsalGoesOnBeyondItsTimeWhileTheStateIsBuilt() {
+        Plan wrong = withoutRetractions(plan(planner, EDIT));
+        var rehearser =
+                new Rehearser(first.next(), wrong, planner.read(wrong.next().sources()));
+
+        assertThat(rehearser.rehearse(Duration.ZERO, new CompletableFuture<>()))
+                .isInstanceOf(RehearsalOutcome.Failed.class);
     }
 
     @Test

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.migration;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.PlanId;
 import dev.shunt.ledger.Journal;
+import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.planner.GraphVersion;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -29,12 +31,14 @@ import org.slf4j.LoggerFactory;
 public final class LateRehearsals {
     private static final Logger LOG = LoggerFactory.getLogger(LateRehearsals.class);
 
-    private record HeadStart(Plan plan, CompletableFuture<Verdict> verdict) {}
+    /** @param built is completed once only the rehearsal's own limit is to keep it going */
+    private record Started(Plan plan, CompletableFuture<Void> built, CompletableFuture<Verdict> verdict) {}
 
     private final LeaderTerm term;
     private final Planner planner;
-    private final AtomicReference<Optional<HeadStart>> headStart = new AtomicReference<>(Optional.empty());
+    private final AtomicReference<Optional<Started>> headStart = new AtomicReference<>(Optional.empty());
     private final Set<PlanId> underWay = new HashSet<>();
+    private final Map<PlanId, Started> besideABuild = new HashMap<>();
     private final Map<PlanId, Verdict> verdicts = new HashMap<>();
 
     public LateRehearsals(LeaderTerm term, Planner planner) {
@@ -44,7 +48,20 @@ public final class LateRehearsals {
 
     /** For a plan that has yet to be estimated and logged. Safe from any thread. */
     void startAhead(GraphVersion live, Plan plan) {
-        headStart.set(Optional.of(new HeadStart(plan, term.inBackground(() -> judge(live, plan)))));
+        headStart.getAndSet(Optional.of(start(live, plan, () -> plan))).ifPresent(LateRehearsals::hurry);
+    }
+
+    /** {@code overLive} gives the plan as it lies over that version. */
+    private Started start(GraphVersion live, Plan plan, Supplier<Plan> overLive) {
+        var built = new CompletableFuture<Void>();
+        if (!Migration.needsFilling(plan)) {
+            built.complete(null);
+        }
+        return new Started(plan, built, term.inBackground(() -> judge(live, overLive.get(), built)));
+    }
+
+    private static void hurry(Started rehearsal) {
+        rehearsal.built.complete(null);
     }
 
     /** The views that its rehearsal did not compare. Empty until it has passed one. */
@@ -58,6 +75,7 @@ public final class LateRehearsals {
 
     void review(Journal journal) {
         verdicts.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
+        hurryThoseAwaited(journal);
         for (RunningMigration running : journal.filling()) {
             PlanId plan = PlanId.of(running);
             if (unreached(running).isPresent() || !underWay.add(plan)) {
@@ -71,13 +89,29 @@ public final class LateRehearsals {
         }
     }
 
+    /** Those whose builds have finished, or have been given up. */
+    private void hurryThoseAwaited(Journal journal) {
+        var awaited = new HashSet<>(besideABuild.keySet());
+        journal.filling().stream()
+                .filter(running -> !term.ledger()
+                        .latest()
+                        .filled()
+                        .contains(running.migration().id()))
+                .map(PlanId::of)
+                .forEach(awaited::remove);
+        awaited.forEach(plan -> hurry(besideABuild.remove(plan)));
+    }
+
     private void rehearse(PlanId plan, RunningMigration running, Journal journal) {
+        Optional<Started> ahead = headStart.getAndSet(Optional.empty());
+        Optional<Started> own = ahead.filter(started -> started.plan.equals(running.plan()));
+        if (own.isEmpty()) {
+            ahead.ifPresent(LateRehearsals::hurry);
+        }
+        Started rehearsal = own.orElseGet(() -> start(journal.live(), running.plan(), () -> rebased(running, journal)));
+        besideABuild.put(plan, rehearsal);
         term.await(
-                headStart
-                        .getAndSet(Optional.empty())
-                        .filter(started -> started.plan.equals(running.plan()))
-                        .map(HeadStart::verdict)
-                        .orElseGet(() -> term.inBackground(() -> judge(journal.live(), rebased(running, journal)))),
+                rehearsal.verdict,
                 verdict -> {
                     verdicts.put(plan, verdict);
                     underWay.remove(plan);
@@ -93,9 +127,9 @@ public final class LateRehearsals {
                 });
     }
 
-    private Verdict judge(GraphVersion live, Plan plan) {
+    private Verdict judge(GraphVersion live, Plan plan, CompletableFuture<Void> built) {
         Duration start = term.loop().now();
-        Verdict verdict = RehearsingPlanner.judge(planner, live, plan);
+        Verdict verdict = RehearsingPlanner.judge(planner, live, plan, built);
         LOG.debug("rehearsed in {} ms", term.loop().since(start).toMillis());
         return verdict;
     }
