@@ -48,6 +48,7 @@ public final class MigrationAudit implements Observer {
     private final List<Expected> versions = new ArrayList<>(List.of(Expected.NOTHING));
     private final Set<Long> rolledBack = new HashSet<>();
     private final Map<Long, Integer> versionsWhenAsked = new HashMap<>();
+    private final Map<String, Integer> versionsWhenSent = new HashMap<>();
     private final Set<Long> begun = new HashSet<>();
 
     /** Those that have had to begin again, and have not been reported as held since, with when they last began. */
@@ -85,6 +86,7 @@ public final class MigrationAudit implements Observer {
     public String requesting(Definition definition) {
         String token = "request-" + requested.size();
         requested.put(token, definition);
+        versionsWhenSent.put(token, versions.size());
         return token;
     }
 
@@ -244,11 +246,7 @@ public final class MigrationAudit implements Observer {
                     mending.add(migration.id());
                     requested.putIfAbsent(migration.submission().token(), live());
                 }
-                note(
-                        migration.id(),
-                        migration.submission(),
-                        live().differencesFrom(
-                                        requested.get(migration.submission().token())));
+                note(migration.id(), migration.submission(), editsOnArrival(migration));
                 // What somebody else has made live meanwhile is no longer this one's edit.
                 edited.put(migration.id(), live().differencesFrom(madeTo(live(), migration.id())));
                 if (!commit.before().journal().running().isEmpty()) {
@@ -353,6 +351,23 @@ public final class MigrationAudit implements Observer {
             publishedAtFreeze.put(version, publishedAtFreeze.get(version - 1));
             stoppedByVersion.put(version, stoppedByVersion.get(version - 1));
         }
+    }
+
+    /**
+     * A request's edits are its differences from the version that was live when it arrived, which a swap may have replaced while it was
+     * planned. Only the coordinator knows that version. So it may be any since the request was sent, and is otherwise the live one.
+     */
+    private Set<String> editsOnArrival(Migration migration) {
+        String token = migration.submission().token();
+        Definition wanted = requested.get(token);
+        Definition made = live().taking(
+                        migration.edits().stream().map(DefinitionEdit::name).collect(Collectors.toSet()), wanted);
+        return versions.stream()
+                .skip(versionsWhenSent.getOrDefault(token, versions.size()) - 1)
+                .map(version -> version.definition().differencesFrom(wanted))
+                .filter(edits -> live().taking(edits, wanted).equals(made))
+                .reduce((_, later) -> later)
+                .orElseGet(() -> live().differencesFrom(wanted));
     }
 
     /** The first time that a migration is seen, be it queued or begun. */
