@@ -26,11 +26,9 @@ import java.util.stream.Stream;
 final class OriginChecks {
     private final Catalog live;
     private final List<SourceFile> definitions;
-    private final int featureLevel;
 
     /** {@code definitions} are those that are to replace or join the live ones. */
-    OriginChecks(Catalog live, List<SourceFile> definitions, int featureLevel) {
-        this.featureLevel = featureLevel;
+    OriginChecks(Catalog live, List<SourceFile> definitions) {
         this.live = live;
         this.definitions = definitions;
     }
@@ -62,10 +60,10 @@ final class OriginChecks {
     }
 
     private Optional<String> refusalOfConnector(SourceSpec spec, List<TableDefinition> tables) {
-        Optional<String> refusal = switch (ConnectorCheck.of(spec, tables, featureLevel)) {
+        Optional<String> refusal = switch (ConnectorCheck.of(spec, tables)) {
             case ConnectorCheck.Failed failed -> Optional.of(failed.why());
-            case ConnectorCheck.Passed passed -> ConnectorCheck.lackOfLogin(spec, passed.settings(), featureLevel);
-            case ConnectorCheck.Unknown _ -> ConnectorCheck.lackOfLogin(spec, Optional.empty(), featureLevel);
+            case ConnectorCheck.Passed passed -> ConnectorCheck.lackOfLogin(spec, passed.settings());
+            case ConnectorCheck.Unknown _ -> ConnectorCheck.lackOfLogin(spec, Optional.empty());
         };
         return refusal.or(() -> spec.kafka().flatMap(SourceSpec.Kafka::origin).flatMap(OriginTables::refusalOf));
     }
@@ -76,8 +74,8 @@ final class OriginChecks {
                 .flatMap(name -> live.table(name).stream())
                 .toList();
         return !edited.isEmpty()
-                        && ConnectorCheck.of(spec, edited, featureLevel) instanceof ConnectorCheck.Failed failed
-                        && ConnectorCheck.of(spec, before, featureLevel) instanceof ConnectorCheck.Passed
+                        && ConnectorCheck.of(spec, edited) instanceof ConnectorCheck.Failed failed
+                        && ConnectorCheck.of(spec, before) instanceof ConnectorCheck.Passed
                 ? Optional.of(failed.why())
                 : Optional.empty();
     }
@@ -86,7 +84,7 @@ final class OriginChecks {
         Optional<SourceSpec.Login> login = spec.kafka().flatMap(SourceSpec.Kafka::origin);
         if (login.isEmpty()
                 || tables.isEmpty()
-                || !(ConnectorCheck.of(spec, tables, featureLevel) instanceof ConnectorCheck.Passed passed)) {
+                || !(ConnectorCheck.of(spec, tables) instanceof ConnectorCheck.Passed passed)) {
             return Optional.empty();
         }
         return passed.settings()

@@ -258,7 +258,7 @@ final class Runner {
         Catalog catalog = database.recentCatalog();
         List<Catalog.Writable> filled = toFill(record.spec());
         Consumer<Halt> pause = halt -> pauseAfter(withoutFills(halt, record.spec(), filled), catalog);
-        try (var watch = ConnectorWatch.start(register, name, record, catalog, database::featureLevel);
+        try (var watch = ConnectorWatch.start(register, name, record, catalog);
                 var sink = new Sink(
                         database, register, entry, () -> toFill(record.spec()), report -> show(status.of(report)))) {
             connector = Optional.of(watch);

@@ -214,7 +214,7 @@ public final class Sources implements SourceHost {
                 .map(wanted -> declare(new DeclareSources(wanted, true)))
                 .orElseGet(() -> new SourceChanges(List.of()));
         Map<String, SourceSpec> live = register.declared();
-        var checks = new OriginChecks(withClock.get(), request.definitions(), database.featureLevel());
+        var checks = new OriginChecks(withClock.get(), request.definitions());
         request.sources()
                 .orElse(live)
                 .forEach((name, spec) ->

@@ -10,7 +10,7 @@ import java.util.Optional;
 /** What is known of whether a source's records tell all that it promises. */
 public sealed interface ConnectorCheck {
     /** Its connector has the settings that it needs, or it promises nothing that depends on one. */
-    record Passed(Optional<Map<String, String>> settings, int level) implements ConnectorCheck {}
+    record Passed(Optional<Map<String, String>> settings) implements ConnectorCheck {}
 
     /** @param upgradeStep present if it has all that the last release demanded: what is left to do for a source that ran under that */
     record Failed(String why, Optional<String> upgradeStep) implements ConnectorCheck {}
@@ -18,24 +18,24 @@ public sealed interface ConnectorCheck {
     /** The connector is absent or out of reach. */
     record Unknown(String why) implements ConnectorCheck {}
 
-    /** Asks the connector, if the source names one. {@code tables} are those that it is to feed, and {@code level} is the cluster's feature level. */
-    static ConnectorCheck of(SourceSpec spec, List<TableDefinition> tables, int level) {
+    /** Asks the connector, if the source names one. {@code tables} are those that it is to feed. */
+    static ConnectorCheck of(SourceSpec spec, List<TableDefinition> tables) {
         Optional<String> connector = spec.kafka().flatMap(SourceSpec.Kafka::connector);
         if (connector.isEmpty()) {
             return undeclared(spec)
                     .<ConnectorCheck>map(why -> new Failed(why, Optional.empty()))
-                    .orElseGet(() -> new Passed(Optional.empty(), level));
+                    .orElseGet(() -> new Passed(Optional.empty()));
         }
         try {
             var settings = ConnectorSettings.of(connector.get());
-            List<String> unmet = Demands.unmetBy(settings, spec, tables, level);
+            List<String> unmet = Demands.unmetBy(settings, spec, tables, Demands.LEVEL);
             Optional<String> upgradeStep = Optional.of(
                             "this release needs more of its connector. The source goes on from its position, with no new snapshot, after this step: "
                                     + String.join("; ", unmet))
                     .filter(_ -> Demands.unmetBy(settings, spec, tables, Demands.EARLIER_LEVEL)
                             .isEmpty());
             return unmet.isEmpty()
-                    ? new Passed(Optional.of(settings.forReader()), level)
+                    ? new Passed(Optional.of(settings.forReader()))
                     : new Failed(
                             ("its connector would lose information: %s. Then have it take a new snapshot, if it has"
                                             + " run. Or declare follows = \"topic\" in its place")
@@ -63,7 +63,7 @@ public sealed interface ConnectorCheck {
      *
      * @param settings as in {@link Passed}
      */
-    static Optional<String> lackOfLogin(SourceSpec spec, Optional<Map<String, String>> settings, int level) {
+    static Optional<String> lackOfLogin(SourceSpec spec, Optional<Map<String, String>> settings) {
         Optional<SourceSpec.Login> login = spec.kafka().flatMap(SourceSpec.Kafka::origin);
         if (login.isPresent()) {
             return settings.map(known -> known.get("connector.class").contains("Postgres"))
@@ -72,7 +72,7 @@ public sealed interface ConnectorCheck {
                             + (isPostgres ? "postgresql://HOST:PORT/DATABASE" : "mysql://HOST:PORT"));
         }
         return spec.kafka()
-                .filter(kafka -> !kafka.followsOnlyTopics() && level > Demands.EARLIER_LEVEL)
+                .filter(kafka -> !kafka.followsOnlyTopics())
                 .map(
                         _ ->
                                 "it needs a read-only login to its connector's database, as some lost changes show in no record;"

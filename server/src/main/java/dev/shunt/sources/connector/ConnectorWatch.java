@@ -10,7 +10,6 @@ import dev.shunt.value.SqlException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.IntSupplier;
 import java.util.function.UnaryOperator;
 
 /**
@@ -25,11 +24,9 @@ public final class ConnectorWatch implements AutoCloseable {
     private final SourceSpec spec;
     private final List<TableDefinition> tables;
     private final Thread thread;
-    private final IntSupplier level;
     private volatile boolean isIdle;
 
-    private ConnectorWatch(Register register, String source, SourceSpec spec, Catalog catalog, IntSupplier level) {
-        this.level = level;
+    private ConnectorWatch(Register register, String source, SourceSpec spec, Catalog catalog) {
         this.register = register;
         this.source = source;
         this.spec = spec;
@@ -39,13 +36,9 @@ public final class ConnectorWatch implements AutoCloseable {
         thread = Thread.ofVirtual().name("connector-" + source).unstarted(this::watch);
     }
 
-    /**
-     * @param level the cluster's feature level
-     * @throws Halt unless a run may begin from this record
-     */
-    public static ConnectorWatch start(
-            Register register, String source, SourceRecord record, Catalog catalog, IntSupplier level) {
-        var watch = new ConnectorWatch(register, source, record.spec(), catalog, level);
+    /** @throws Halt unless a run may begin from this record */
+    public static ConnectorWatch start(Register register, String source, SourceRecord record, Catalog catalog) {
+        var watch = new ConnectorWatch(register, source, record.spec(), catalog);
         switch (watch.check()) {
             case ConnectorCheck.Failed failed ->
                 throw Halt.stopped(upgradeStepOf(failed, record).orElse(failed.why()));
@@ -55,7 +48,7 @@ public final class ConnectorWatch implements AutoCloseable {
                 }
             }
             case ConnectorCheck.Passed passed -> {
-                if (!record.withPassedConnector(passed.settings(), passed.level())
+                if (!record.withPassedConnector(passed.settings(), Demands.LEVEL)
                         .equals(record)) {
                     watch.note(passed);
                     throw Halt.restarting("its connector has been checked");
@@ -111,7 +104,7 @@ public final class ConnectorWatch implements AutoCloseable {
     /** A failure is noted with its time, as only a snapshot from after then can be trusted. */
     private ConnectorCheck check() {
         long askedAt = System.currentTimeMillis();
-        ConnectorCheck verdict = ConnectorCheck.of(spec, tables, level.getAsInt());
+        ConnectorCheck verdict = ConnectorCheck.of(spec, tables);
         if (verdict instanceof ConnectorCheck.Failed failed) {
             update(record -> upgradeStepOf(failed, record).isPresent()
                     ? record.withConnectorSettings(Optional.empty())
@@ -128,7 +121,7 @@ public final class ConnectorWatch implements AutoCloseable {
     }
 
     private void note(ConnectorCheck.Passed passed) {
-        update(record -> record.withPassedConnector(passed.settings(), passed.level()));
+        update(record -> record.withPassedConnector(passed.settings(), Demands.LEVEL));
     }
 
     private void update(UnaryOperator<SourceRecord> change) {

@@ -22,7 +22,10 @@ final class Demands {
         }
     }
 
-    /** The feature level of the last release, which demanded less. */
+    /** The feature level at which these demands were last raised. A source's record names the one that its connector has passed. */
+    static final int LEVEL = 5;
+
+    /** A source that has passed only the demands of this level keeps its position while it meets the rest. */
     static final int EARLIER_LEVEL = 4;
 
     private static final List<Demand> OF_ALL = List.of(
@@ -102,7 +105,7 @@ final class Demands {
     /**
      * What must be done to a connector that is to feed this source. It repeats none of its values.
      *
-     * @param level the cluster's feature level
+     * @param level that of the demands
      */
     static List<String> unmetBy(
             ConnectorSettings settings, SourceSpec source, List<TableDefinition> tables, int level) {

@@ -173,10 +173,9 @@ final class OriginLook implements AutoCloseable {
     }
 
     private void requireLogin() {
-        ConnectorCheck.lackOfLogin(sink.record().spec(), Optional.of(connector), sink.featureLevel())
-                .ifPresent(why -> {
-                    throw Halt.stopped(why + ". The source then goes on from its position");
-                });
+        ConnectorCheck.lackOfLogin(sink.record().spec(), Optional.of(connector)).ifPresent(why -> {
+            throw Halt.stopped(why + ". The source then goes on from its position");
+        });
     }
 
     private static void requireNoReason(Doubt doubt) {

@@ -286,10 +286,6 @@ public final class Sink implements AutoCloseable {
         return Optional.ofNullable(hidden.get(target.table().store().id()));
     }
 
-    public int featureLevel() {
-        return database.featureLevel();
-    }
-
     public TableRows landedRows(Target target, boolean withHiddenColumns) {
         return landed(target, withHiddenColumns);
     }

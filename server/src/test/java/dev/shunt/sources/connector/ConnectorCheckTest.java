@@ -42,7 +42,6 @@ class ConnectorCheckTest {
     @TempDir
     private Path folder;
 
-    private int level = 5;
     private String table = "CREATE TABLE orders (id NUMERIC PRIMARY KEY, total NUMERIC NOT NULL);";
     private final Map<String, String> kafka = new HashMap<>(Map.of("brokers", "", "format", "debezium"));
 
@@ -144,8 +143,6 @@ class ConnectorCheckTest {
                 .isEmpty();
         assertThat(check("c.properties", mysql + "enable.time.adjuster=false"))
                 .isInstanceOf(ConnectorCheck.Passed.class);
-        level = 4;
-        assertThat(check("c.properties", mysql)).isInstanceOf(ConnectorCheck.Passed.class);
     }
 
     @Test
@@ -165,7 +162,6 @@ class ConnectorCheckTest {
                         SourceSpec.class),
                 new GraphReader()
                         .read(List.of(new SourceFile("orders.sql", table)))
-                        .tables(),
-                level);
+                        .tables());
     }
 }
