@@ -319,3 +319,4 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A large transaction that was given up undid a later upsert (J1)](upsert-undone-by-a-given-up-load.md)
 - [A URL became a folder, a folder became two, and parameters went missing (Q4, X8, Q5)](texts-that-were-taken-apart.md)
 - [A new column stopped a source whose records had expired (Q2), and a refusal left its fill out (J2)](new-column-of-a-source.md)
+- [A revert emptied a view after a split, and what else a test of the fixes of sources found](test-of-source-fixes.md)

@@ -113,6 +113,18 @@ class SourceSplitIT {
     }
 
     @Test
+    void noRevertBringsBackATableThatNothingFollowsAnyMore() {
+        MigrationReport begun =
+                begin(PROFILES + "CREATE VIEW people AS SELECT count(*) AS n FROM profiles;", shop("profiles"));
+        requireLive(begun, "70");
+
+        for (Optional<Long> migration : List.of(Optional.<Long>empty(), Optional.of(begun.id()))) {
+            assertThat(rig.admin.undo(migration).problem())
+                    .hasValueSatisfying(problem -> assertThat(problem.message()).contains("users", "shunt.toml"));
+        }
+    }
+
+    @Test
     void aCancelLeavesTheViewAndALaterHoldWaitsToo() throws SQLException {
         MigrationReport hold;
         try (var _ = lockProfiles()) {

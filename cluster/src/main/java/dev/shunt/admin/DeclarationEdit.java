@@ -70,6 +70,10 @@ public record DeclarationEdit(
         return Stream.of(Kind.values()).anyMatch(kind -> line.name().startsWith(kind.label("")));
     }
 
+    public static boolean isLineOfASource(TableChange line) {
+        return line.name().startsWith(Kind.SOURCE.label(""));
+    }
+
     /** What no two running migrations may both edit. A table has one source, and a topic one sink. */
     public Stream<String> claimedNames() {
         return Stream.of(

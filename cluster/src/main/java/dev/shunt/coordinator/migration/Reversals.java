@@ -37,8 +37,39 @@ public final class Reversals {
                                     + " Apply the earlier shunt.toml, or give the number of another migration.")
                             .formatted(declaredOnly.get().id()));
         }
-        return unlessItReopensARestore(
-                migration.map(id -> ofMigration(journal, id)).orElseGet(() -> ofLastSwap(journal)));
+        Undo undo = migration.map(id -> ofMigration(journal, id)).orElseGet(() -> ofLastSwap(journal));
+        return unlessItOrphansATable(unlessItReopensARestore(undo), journal);
+    }
+
+    /**
+     * A table that was dropped along with a change of sources would come back empty, and stay so, as a revert leaves those as they are.
+     * One that also takes a table away is a rename, or needs leave to lose data.
+     */
+    private static Undo unlessItOrphansATable(Undo undo, Journal journal) {
+        boolean changedASource = undo.migration().flatMap(journal.history()::find).stream()
+                .flatMap(ended -> ended.report().tables().stream())
+                .anyMatch(DeclarationEdit::isLineOfASource);
+        if (!changedASource
+                || firstTableCreatedBy(undo.edits().stream().map(DefinitionEdit::reversed))
+                        .isPresent()) {
+            return undo;
+        }
+        return firstTableCreatedBy(undo.edits().stream())
+                .map(table -> Undo.refused(
+                        ("Cannot revert that: %s would come back empty, and a revert leaves sources as they are. Nothing was changed."
+                                        + " Apply the earlier files with their shunt.toml.")
+                                .formatted(table)))
+                .orElse(undo);
+    }
+
+    private static Optional<String> firstTableCreatedBy(Stream<DefinitionEdit> edits) {
+        return edits.filter(edit -> edit.before().isEmpty())
+                .filter(edit -> edit.after()
+                        .filter(text ->
+                                new GraphText(List.of(new SourceFile(text.path(), text.sql()))).isTable(edit.name()))
+                        .isPresent())
+                .map(DefinitionEdit::name)
+                .findFirst();
     }
 
     /** A restore that finds its marker carries on, and would load its rows over all that has been written since. */
