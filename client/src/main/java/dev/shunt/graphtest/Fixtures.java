@@ -60,11 +60,16 @@ final class Fixtures {
         var rows = new ArrayList<Object[]>();
         for (Map<String, Optional<String>> texts : textsOf(given)) {
             var row = new Object[fields.size()];
+            var inRow = new TreeSet<Integer>();
             texts.forEach((name, text) -> {
                 int column = names.indexOf(names.contains(name) ? name : name.toLowerCase(Locale.ROOT));
                 if (column < 0) {
                     throw new IllegalArgumentException("%s: %s has no column %s, but %s"
                             .formatted(given.place(), relation, name, String.join(", ", names)));
+                }
+                if (!inRow.add(column)) {
+                    throw new IllegalArgumentException("%s: row %d has the column %s twice"
+                            .formatted(given.place(), rows.size() + 1, names.get(column)));
                 }
                 named.add(column);
                 try {

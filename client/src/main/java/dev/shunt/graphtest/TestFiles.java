@@ -24,7 +24,7 @@ import java.util.regex.Pattern;
 /** Reads the {@code unit_tests} and {@code data_tests} of the YAML files below a folder. */
 public final class TestFiles {
     /** Other YAML files may be templates, which cannot be parsed. */
-    private static final Pattern HAS_TESTS = Pattern.compile("(?m)^\\uFEFF?[\"']?(unit|data)_tests\\b");
+    private static final Pattern HAS_TESTS = Pattern.compile("(?m)^[^#\\r\\n]*\\b(unit|data)_tests[\"']?\\s*:");
 
     private static final Pattern CALL = Pattern.compile(
             "(?:ref\\(\\s*(?:%1$s\\s*,\\s*)?|source\\(\\s*['\"](?<source>[^'\"]+)['\"]\\s*,\\s*)['\"](?<name>[^'\"]+)['\"]\\s*\\)"
@@ -32,6 +32,9 @@ public final class TestFiles {
 
     /** What dbt writes into a project. */
     private static final Set<String> GENERATED = Set.of("target", "dbt_packages");
+
+    /** It has settings under the same keys, and no tests. */
+    private static final String DBT_SETTINGS = "dbt_project.yml";
 
     private final boolean isDbtProject;
     private final SortedSet<Path> files;
@@ -45,7 +48,7 @@ public final class TestFiles {
                 below -> !(isDbtProject
                         && GENERATED.contains(root.relativize(below).toString())));
         for (Path file : files) {
-            if (file.toString().toLowerCase(Locale.ROOT).matches(".*\\.ya?ml")) {
+            if (file.toString().toLowerCase(Locale.ROOT).matches(".*\\.ya?ml") && !file.endsWith(DBT_SETTINGS)) {
                 String text = GraphFolder.textOf(file);
                 if (HAS_TESTS.matcher(text).find()) {
                     Yaml.parse(file.normalize(), text).ifPresent(documents::add);
@@ -58,6 +61,7 @@ public final class TestFiles {
         var tests = new ArrayList<UnitTest>();
         for (Yaml test : listed("unit_tests")) {
             test.allowing("name", "description", "model", "given", "expect", "config", "overrides", "versions");
+            test.find("config").ifPresent(config -> config.allowing("enabled", "meta", "tags", "static_analysis"));
             var given = new ArrayList<Given>();
             for (Yaml input : test.find("given").map(Yaml::items).orElse(List.of())) {
                 given.add(new Given(

@@ -15,6 +15,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class UnitTestsTest {
     private static final String GRAPH = """
@@ -93,6 +94,7 @@ class UnitTestsTest {
             orders  | {input: orders, rows: []}                         | only a view
             revenue | {input: paid, rows: [{amout: 1}]}                 | paid has no column amout
             revenue | {input: paid, rows: [{amount: x}]}                | row 1, column amount
+            revenue | {input: paid, rows: [{ZIP: 1, zip: 2}]}           | row 1 has the column zip twice
             zips    | {input: orders, rows: [{zip: x}]}                 | zips fails
             """)
     void cannotRun(String model, String given, String message) throws IOException {
@@ -124,6 +126,38 @@ class UnitTestsTest {
         assertThat(run("zips", "{input: orders, rows: []}", "rows: []", ", " + more)
                         .verdict())
                 .isEqualTo(verdict);
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "  data_tests:\n    - {name: t, sql: SELECT 1}",
+                "{\"version\": 2, \"data_tests\": [{\"name\": \"t\", \"sql\": \"SELECT 1\"}]}"
+            })
+    void noTestIsMissedForTheLayoutOfItsFile(String text) throws IOException {
+        Files.writeString(folder.resolve("tests.yml"), text);
+        Files.writeString(folder.resolve("template.yml"), "# No data_tests: here.\n{% if x %}");
+
+        assertThat(new TestFiles(folder, false).dataTests())
+                .extracting(DataTest::name)
+                .containsExactly("t");
+    }
+
+    @Test
+    void theSettingsOfADbtProjectAreNoTests() throws IOException {
+        Files.writeString(
+                folder.resolve("dbt_project.yml"), "data_tests:\n  +severity: warn\nunit_tests:\n  +tags: [unit]");
+
+        var files = new TestFiles(folder, true);
+
+        assertThat(files.dataTests()).isEmpty();
+        assertThat(files.unitTests()).isEmpty();
+    }
+
+    @Test
+    void aMisplacedSettingIsNamed() {
+        assertThatThrownBy(() -> run("recent", "{input: orders, rows: []}", "rows: []", ", config: {now: 2020-01-02}"))
+                .hasMessageContaining("now is not one of");
     }
 
     @Test
