@@ -356,6 +356,7 @@ How each showed, its cause, its fix, its test and what the fix cost. The letters
 - [A coordinator judged nodes before it had heard them](bugs/late-first-reports.md)
 - [No election ended while the disks were slow](bugs/elections-on-slow-disks.md)
 - [A node exited as a backfill ended](bugs/status-raced-with-a-backfills-end.md)
+- [A test of the fixes to upgrades, loads and graph tests](bugs/test-of-core-fixes.md)
 
 ## Superseded
 - [Fills: a cursor in the shard's state, upstream first](fill-cursors.md)
