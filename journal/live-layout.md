@@ -23,3 +23,23 @@ We expected 01 to get dearer. It did not, as the edited view needed those copies
 
 `StateAfterEditsTest` holds every example, after each change, within a tenth of a fresh build's rows. The most is 7%, after `parcels` 11.
 Still left behind: a store that holds a column which nothing reads any more must be fed as before, and so keeps its old input. Two roots that an earlier release left stay until an edit rebuilds their readers.
+
+## Roots: keys, then what is live, then sizes
+Where a join is key to key, either side can be the root, and a hash chose. For a `FULL JOIN` that decided whether a long chain of lookups was made a second time from the other side.
+For an inner join it decided whether adding the join was a patch or a second copy.
+
+Nothing stored says which side a live join keeps, and `f18330ba`'s state must keep its side too. So `RootFinder` reads it from the live edges: a full join is an edge from one root, and a later one that looks that root up.
+A new `FULL JOIN` keeps the side with more joins, then a table rather than groups, then the side that is written first.
+
+- *The prototype, more joins alone,* would turn a live join round at the first edit after the upgrade, or when an edit adds joins to the other side. Nothing below could then be patched.
+- *A stored field* would say nothing of old state, and would need a feature level.
+
+| | Before | After |
+|---|--:|--:|
+| A join key to key added under a `MAX`, in four numberings of the tables: stores built from nothing | 0, 2, 2, 0 | 0 in all |
+| `bramble`'s first build, 22 and 23: read | 458,781; 150,440; 24,669 | 450,976; 143,098; 25,102 |
+
+`bramble`'s join now keeps the orders' totals, which its change 23 reads a little more of. `parcels` does not move in `RowCountsTest`, where the hash had fallen well.
+Under `shunt bench`, which adds a table, the profile had it fall badly, at 81M rows against 57M for change 05. That was not measured again.
+
+Still by hash: a *new* inner join of key to key between two tables, and a `FULL JOIN` whose sides both start from the same table or groups. Live edges do not tell those two roots apart.

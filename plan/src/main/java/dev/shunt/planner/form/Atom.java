@@ -155,11 +155,16 @@ public sealed interface Atom extends Identity.Bearer {
         }
     }
 
-    /** A full join. The condition's conjuncts see both sides as attributes of {@link Instance#SELF}. */
-    record Full(Rows left, Rows right, List<Term> condition, Identity id) implements Atom {
-        public static Full of(Rows left, Rows right, List<Term> condition) {
+    /**
+     * A full join. The condition's conjuncts see both sides as attributes of {@link Instance#SELF}.
+     *
+     * @param writtenFirst the side that its SQL names first. This is no part of its identity
+     */
+    record Full(Rows left, Rows right, List<Term> condition, Attribute.Passed.Side writtenFirst, Identity id)
+            implements Atom {
+        public static Full of(Rows left, Rows right, List<Term> condition, Attribute.Passed.Side writtenFirst) {
             Identity id = Identity.of("full").and(left.id()).and(right.id()).andInAnyOrder(condition);
-            return new Full(left, right, Terms.sorted(condition), id);
+            return new Full(left, right, Terms.sorted(condition), writtenFirst, id);
         }
     }
 

@@ -37,7 +37,6 @@ import java.util.OptionalLong;
 import java.util.Set;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.Stream;
 
 /** Collects the stores that views need, each once. Edges name base tables by their ids and designs by placeholders. */
 public final class Blueprint {
@@ -77,7 +76,7 @@ public final class Blueprint {
             Map<Identity, GroupKey> groupKeys) {
         this.groupKeys = groupKeys;
         this.policy = policy;
-        this.snowflakes = new SnowflakeSearch(this::keyOf, policy);
+        this.snowflakes = new SnowflakeSearch(this::keyOf, policy, precedent, this::currentView);
         this.orders = orders;
         this.changes = changes;
         this.precedent = precedent;
@@ -337,11 +336,8 @@ public final class Blueprint {
 
     /** Empty unless both halves are lookups. */
     private Optional<List<Tap>> inHalves(Atom.Full full, List<Term> columns) {
-        return Stream.of(Attribute.Passed.Side.values())
-                .map(first -> FullJoinHalf.of(full, first))
-                .filter(halves -> halves.stream()
-                        .allMatch(half -> snowflakes.of(half.rows()).isPresent()))
-                .findFirst()
+        return new FullJoinSides(snowflakes, precedent, currentView)
+                .halvesOf(full)
                 .map(halves -> halves.stream()
                         .flatMap(half -> restated(half.rows(), half::restate, columns).stream())
                         .toList());

@@ -17,6 +17,12 @@ public interface Precedent {
 
     record LiveGroups(Identity id, List<Identity> columns) {}
 
+    /** Of the edges that the live view of that name depends on, if there is one. */
+    LiveRoots rootsBehind(String view);
+
+    /** Of all live views' edges. */
+    LiveRoots roots();
+
     List<LiveGroups> groupsOf(Rows rows);
 
     /** Those that the live view of that name depends on, if there is one. */

@@ -12,6 +12,8 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.TypeFacts;
+import dev.shunt.planner.layout.LiveRoots.Origin;
+import dev.shunt.planner.layout.LiveRoots.Pair;
 import dev.shunt.planner.layout.Snowflake.Binding;
 import dev.shunt.planner.layout.Snowflake.Step;
 import dev.shunt.planner.layout.Snowflake.Target;
@@ -25,10 +27,11 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /**
- * Finds the {@link Snowflake} of some rows, from their normal form alone: no other view, no live store and no size has a say.
+ * Finds the {@link Snowflake} of some rows, from their normal form. What is live only decides between roots that are equally good.
  *
  * <p>There is none if some join can give a row several partners, or takes its key from several stores.
  */
@@ -40,9 +43,17 @@ final class SnowflakeSearch {
     private final Map<Identity, Optional<Snowflake>> found = new HashMap<>();
 
     private final LookupPolicy policy;
+    private final Precedent precedent;
+    private final Supplier<String> view;
     private final Map<Identity, Boolean> followsClock = new HashMap<>();
 
-    SnowflakeSearch(java.util.function.Function<Atom.Group, GroupKey> groupKeys, LookupPolicy policy) {
+    SnowflakeSearch(
+            java.util.function.Function<Atom.Group, GroupKey> groupKeys,
+            LookupPolicy policy,
+            Precedent precedent,
+            Supplier<String> view) {
+        this.precedent = precedent;
+        this.view = view;
         this.policy = policy;
         this.groupKeys = groupKeys;
     }
@@ -60,7 +71,19 @@ final class SnowflakeSearch {
                         .filter(snowflake -> snowflake.lookups() <= MOST_LOOKUPS)
                         .min(Comparator.comparingInt(Snowflake::stores)
                                 .thenComparing(snowflake -> !Snowflake.isStored(snowflake.root()))
-                                .thenComparing(snowflake -> !(snowflake.root().atom() instanceof Atom.Table))));
+                                .thenComparing(snowflake -> !(snowflake.root().atom() instanceof Atom.Table))
+                                .thenComparing(snowflake -> !isJoinedIn(precedent.rootsBehind(view.get()), snowflake))
+                                .thenComparing(snowflake -> !isJoinedIn(precedent.roots(), snowflake))
+                                .thenComparing(snowflake -> !precedent
+                                        .rootsBehind(view.get())
+                                        .hasRoot(Origin.of(snowflake.root().atom())))));
+    }
+
+    private static boolean isJoinedIn(LiveRoots live, Snowflake snowflake) {
+        Origin root = Origin.of(snowflake.root().atom());
+        return snowflake.steps().stream()
+                .map(Step::instance)
+                .anyMatch(other -> !other.isAttachment() && live.hasLookup(new Pair(root, Origin.of(other.atom()))));
     }
 
     /** The time changes every second, for whole periods of rows. An index has those together, and equal ones only once. */

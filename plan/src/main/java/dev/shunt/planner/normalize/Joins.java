@@ -75,7 +75,9 @@ final class Joins {
         Side ofRight = inOrder ? Side.RIGHT : Side.LEFT;
         List<Term> seen = concatenate(throughSelf(ofLeft, left.columns()), throughSelf(ofRight, right.columns()));
         List<Term> conjuncts = TermLogic.conjuncts(Terms.from(condition, seen));
-        var atom = inOrder ? Atom.Full.of(first, second, conjuncts) : Atom.Full.of(second, first, conjuncts);
+        var atom = inOrder
+                ? Atom.Full.of(first, second, conjuncts, ofLeft)
+                : Atom.Full.of(second, first, conjuncts, ofLeft);
         Instance instance = Instance.of(atom);
         return new NormalRelation(
                 Rows.of(atom),

@@ -11,6 +11,7 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.layout.GroupKey;
 import dev.shunt.planner.layout.IndexedRows;
 import dev.shunt.planner.layout.Likeness;
+import dev.shunt.planner.layout.LiveRoots;
 import dev.shunt.planner.layout.Precedent;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.wiring.Circuit;
@@ -57,12 +58,16 @@ public final class LiveState implements Precedent {
     private final Map<String, Set<StoreId>> behindViews = new HashMap<>();
     private final IdentityHashMap<Catalog.Readable, List<Edge>> edgesOfViews = new IdentityHashMap<>();
 
+    private final RootFinder rootFinder;
+    private final Map<String, LiveRoots> rootsBehindViews = new HashMap<>();
     private Set<StoreId> rootsOfLookups;
+    private LiveRoots roots;
 
     public LiveState(Catalog catalog, Dataflow dataflow, List<Label> all) {
         this.catalog = catalog;
         this.copies = new StoredCopies(Lifting.lift(dataflow));
         this.circuit = copies.withoutCopies();
+        this.rootFinder = new RootFinder(circuit, store -> likeness(store).outline());
         this.storedInUse = storedBehind(_ -> true);
         this.inUse = partsBehind(catalog.relations().values());
         for (Label label : all) {
@@ -130,18 +135,40 @@ public final class LiveState implements Precedent {
 
     @Override
     public Set<LiveJoin> joinsBehind(String view) {
-        return joinsBehindViews.computeIfAbsent(view, _ -> {
-            List<Catalog.Readable> readables =
-                    Stream.ofNullable(catalog.relations().get(view)).toList();
-            return Stream.concat(
-                            readables.stream().flatMap(readable -> edgesOf(readable).stream()),
-                            partsBehind(readables).stream().flatMap(part -> circuit.edgesInto(part).stream()))
-                    .map(Edge::input)
-                    .filter(Input.Join.class::isInstance)
-                    .map(Input.Join.class::cast)
-                    .map(join -> new LiveJoin(likeness(join.left()), likeness(join.right())))
-                    .collect(Collectors.toSet());
-        });
+        return joinsBehindViews.computeIfAbsent(
+                view,
+                _ -> sumsBehind(view)
+                        .flatMap(List::stream)
+                        .map(Edge::input)
+                        .filter(Input.Join.class::isInstance)
+                        .map(Input.Join.class::cast)
+                        .map(join -> new LiveJoin(likeness(join.left()), likeness(join.right())))
+                        .collect(Collectors.toSet()));
+    }
+
+    @Override
+    public LiveRoots rootsBehind(String view) {
+        return rootsBehindViews.computeIfAbsent(view, _ -> rootFinder.in(sumsBehind(view)));
+    }
+
+    @Override
+    public LiveRoots roots() {
+        if (roots == null) {
+            roots = rootFinder.in(sums(catalog.relations().values(), inUse));
+        }
+        return roots;
+    }
+
+    private Stream<List<Edge>> sumsBehind(String view) {
+        List<Catalog.Readable> readables =
+                Stream.ofNullable(catalog.relations().get(view)).toList();
+        return sums(readables, partsBehind(readables));
+    }
+
+    /** The edges of each. */
+    private Stream<List<Edge>> sums(Collection<Catalog.Readable> readables, Set<Part> parts) {
+        return Stream.concat(
+                readables.stream().map(this::edgesOf), parts.stream().map(circuit::edgesInto));
     }
 
     @Override
@@ -167,9 +194,7 @@ public final class LiveState implements Precedent {
     @Override
     public boolean isMovedTo(ForeignKey key) {
         if (rootsOfLookups == null) {
-            rootsOfLookups = Stream.concat(
-                            catalog.relations().values().stream().map(this::edgesOf),
-                            inUse.stream().map(circuit::edgesInto))
+            rootsOfLookups = sums(catalog.relations().values(), inUse)
                     .flatMap(List::stream)
                     .flatMap(edge ->
                             edge.input() instanceof Input.Lookups lookups ? Stream.of(lookups.rows()) : Stream.empty())
