@@ -43,3 +43,32 @@ A new `FULL JOIN` keeps the side with more joins, then a table rather than group
 Under `shunt bench`, which adds a table, the profile had it fall badly, at 81M rows against 57M for change 05. That was not measured again.
 
 Still by hash: a *new* inner join of key to key between two tables, and a `FULL JOIN` whose sides both start from the same table or groups. Live edges do not tell those two roots apart.
+
+## Partitions, tie-breakers and calls: as live, and else as written
+These were sorted by identity, and a formula far above changes every identity below it. Two keys then changed places, and the ranking could not be a fork.
+We planned 366 edits (the golden scenarios, the examples and eleven pairs of the profile) in four numberings of the tables, from fresh state and from state that `f18330ba` had planned.
+
+| Option | Result |
+|---|---|
+| Sort by something other than a hash, such as a column's origin | Not built. It changes the identity of all stored rankings, and a new formula can still move a key |
+| Keep the identity, and permute the columns when the store is placed | Not built, as it is unsafe. Two stores of one identity could break ties differently, and `f18330ba` would misread the store during an upgrade |
+| **The sequence stays a part of the identity, and the normalizer chooses it** | Taken. Any sequence gives a right ranking, and nothing new is stored |
+
+`RankingLayouts` takes the sequence of a live ranking with the same keys; or else an earlier view's, so that they share; or else it puts each key in the place of its like in the view's nearest live ranking, by identity, outline and then type. What is left goes as written.
+
+That was not enough, and each of these had its own hash:
+
+| Change | Stores built from nothing, in the four numberings | Before | After |
+|---|---|--:|--:|
+| The sequences | One more value in a `CASE` above two windows | 4, 0, 4, 0 | 0 in all |
+| Operands that commute are compared in the live order | `mobile-usage` 06, with the sequences already kept | 12, 13, 2, 12 | 0 in all, but see below |
+| A group's key is known by any column that it equals | One more equality in a join under `DISTINCT` | 5, 5, 2, 2 | 2 in all |
+
+**What went wrong.** `mobile-usage` 06 was green only by luck. Once it could be patched it read 1,095,232 rows and not 353,135, and wrote 222,154 and not 165,825: three quarters of its records get a new spell number.
+At a million rows admission kept the patch, which took 6.0 s against 3.9 (one run each, on a busy machine). So `PatchRows` now guesses that a window is not worth patching if it is partitioned by a running total with a new formula, and 06 costs what it did.
+That guess was made from this one example, and loses where few totals change. A choice by sample should replace it.
+
+`mobile-usage` 03 reads 185,294 rows and not 180,110, as a check that was built anew is now a fork.
+
+**Still by hash:** the order of a union's branches, which moves one golden scenario between classes (`EXCEPT ALL` to `INTERSECT ALL`); the order of an index's keys of one type; the order of equally good binary joins, where none is live; which of two keys that determine each other is kept; and the second stage of a top-N.
+A ranking of `f18330ba` whose keys are of one type and all lie below an edited formula may be built anew once, as it might before.

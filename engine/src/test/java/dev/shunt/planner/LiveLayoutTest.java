@@ -62,6 +62,39 @@ class LiveLayoutTest {
         return plan.next().catalog().tables().get(name).store().id();
     }
 
+    /** Every term below the edited formula gets another identity, and the keys are of one type. */
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void rankingsBelowANewFormulaAreForks(int firstNumber) {
+        String views = """
+                CREATE VIEW days AS SELECT member, book, day, max(CASE WHEN kind IN (%s) THEN 1 ELSE 0 END) AS late
+                FROM loans GROUP BY 1, 2, 3;
+                CREATE VIEW gaps AS SELECT *, lag(book) OVER (PARTITION BY member, late ORDER BY day) AS earlier FROM days;
+                CREATE VIEW runs AS SELECT *, max(late) OVER w AS ever, max(earlier) OVER w AS most
+                FROM gaps WINDOW w AS (PARTITION BY late, earlier ORDER BY day);
+                """;
+
+        Plan plan = next(first(views.formatted("'late'"), firstNumber), views.formatted("'late', 'lost'"));
+
+        assertThat(rankings(plan.transition().stores()))
+                .filteredOn(store -> plan.next().dataflow().storesById().containsKey(store.id()))
+                .hasSize(2)
+                .allMatch(store -> store.forkOf().isPresent());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void aSumOfKeysBelowANewFormulaIsNoNewFormula(int firstNumber) {
+        String views = """
+                CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE kind IN (%s)) OVER (PARTITION BY member ORDER BY id) AS run FROM loans;
+                CREATE VIEW sizes AS SELECT member * 100 + book * 7 + id AS ref, run, count(*) AS n FROM runs GROUP BY 1, 2;
+                """;
+
+        Plan plan = next(first(views.formatted("'late'"), firstNumber), views.formatted("'late', 'lost'"));
+
+        assertThat(builtFromNothing(plan, "sizes")).isEmpty();
+    }
+
     @ParameterizedTest
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void aJoinOfKeyToKeyKeepsTheLiveRoot(int firstNumber) {
@@ -72,6 +105,35 @@ class LiveLayoutTest {
         assertThat(builtFromNothing(plan, "v")).isEmpty();
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 5, 6})
+    void groupsWhoseKeyIsNewlyEquatedShieldTheirReaders(int firstNumber) {
+        String views = """
+                CREATE VIEW pairs AS SELECT DISTINCT l.book, o.day FROM loans l JOIN old_loans o ON o.member = l.member %s;
+                CREATE VIEW counts AS SELECT book, count(*) AS n FROM pairs GROUP BY 1;
+                """;
+
+        Plan plan = next(first(views.formatted(""), firstNumber), views.formatted("AND o.book = l.book"));
+
+        assertThat(builtFromNothing(plan, "counts")).isEmpty();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aWindowOverRenumberedRunsIsBuiltAnew(int firstNumber) {
+        String views = """
+                CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE kind IN (%s)) OVER (PARTITION BY member ORDER BY id) AS run FROM loans;
+                CREATE VIEW v AS SELECT id, lag(book) OVER (PARTITION BY member, run ORDER BY id) AS earlier FROM runs;
+                """;
+
+        Plan plan = next(first(views.formatted("'late'"), firstNumber), views.formatted("'late', 'lost'"));
+
+        assertThat(rankings(plan.transition().stores()))
+                .filteredOn(store -> store.keyWidth() == 2)
+                .hasSize(2)
+                .allMatch(store -> store.forkOf().isEmpty());
+    }
+
     private static List<Store.Groups> builtFromNothing(Plan plan, String view) {
         List<StoreId> read =
                 plan.next().catalog().relations().get(view).stores().toList();
@@ -79,6 +141,41 @@ class LiveLayoutTest {
                 .filter(store -> store instanceof Store.Groups && read.contains(store.id()))
                 .map(Store.Groups.class::cast)
                 .filter(groups -> groups.forkOf().isEmpty())
+                .toList();
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void aRewordedWindowKeepsItsStore(int firstNumber) {
+        Plan live = first(window("v", "member", "book"), firstNumber);
+
+        Plan plan = next(live, window("v", "book", "member"));
+
+        assertThat(plan.transition()).isEqualTo(live.next().dataflow());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3})
+    void twoWordingsOfAWindowShareAStore(int firstNumber) {
+        Plan plan = first(window("v", "member", "book") + window("w", "book", "member"), firstNumber);
+
+        assertThat(rankings(plan.next().dataflow().stores())).hasSize(1);
+    }
+
+    /** Its rows have no key, so each column breaks ties. */
+    private static String window(String name, String one, String other) {
+        return """
+                CREATE VIEW %1$s AS SELECT max(%2$s) OVER w AS max_%2$s, max(%3$s) OVER w AS max_%3$s, %2$s_2, %3$s_2
+                FROM (SELECT member, book, day, id AS member_2, book + 1 AS book_2 FROM loans
+                      UNION ALL SELECT book, member, day, member, id FROM loans) u
+                WINDOW w AS (PARTITION BY %2$s, %3$s ORDER BY day);
+                """.formatted(name, one, other);
+    }
+
+    private static List<Store.Ranking> rankings(List<Store> stores) {
+        return stores.stream()
+                .filter(Store.Ranking.class::isInstance)
+                .map(Store.Ranking.class::cast)
                 .toList();
     }
 

@@ -11,6 +11,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
+import dev.shunt.planner.normalize.RankingPrecedent;
 import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.WrittenDefinition;
@@ -46,7 +47,12 @@ public final class Outline {
         Graph graph = reader.read(files);
         graph.tables().forEach(this::add);
         normalizer
-                .normalize(version.catalog().tables(), graph.views(), new SharedGroups(_ -> false), Set.of())
+                .normalize(
+                        version.catalog().tables(),
+                        graph.views(),
+                        new SharedGroups(_ -> false),
+                        RankingPrecedent.CANONICAL,
+                        Set.of())
                 .forEach(this::add);
     }
 

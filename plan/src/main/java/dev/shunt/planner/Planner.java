@@ -16,6 +16,7 @@ import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
+import dev.shunt.planner.reuse.LiveRankings;
 import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.syntax.Definition;
@@ -61,7 +62,11 @@ public final class Planner {
         var graph = new ClockedGraph(read(live.sources()), live.sources(), live.catalog(), Instant.now());
         Set<Identity> stored = Planning.storedIn(live);
         normalizer.normalize(
-                live.catalog().tables(), graph.graph().views(), new SharedGroups(stored::contains), Set.of());
+                live.catalog().tables(),
+                graph.graph().views(),
+                new SharedGroups(stored::contains),
+                new LiveRankings(live.dataflow(), live.labels()),
+                Set.of());
         prepared.set(new Prepared(live, stateOf(live)));
         FootprintFinder.withoutRetained(live);
     }
@@ -206,7 +211,13 @@ public final class Planner {
             // The planner of that time may have seen no need for the clock.
             return graph.tables().stream()
                             .allMatch(table -> live.catalog().tables().containsKey(table.name()))
-                    ? new GraphNormalizer().normalize(live.catalog().tables(), graph.views(), sharing, Set.of())
+                    ? new GraphNormalizer()
+                            .normalize(
+                                    live.catalog().tables(),
+                                    graph.views(),
+                                    sharing,
+                                    new LiveRankings(live.dataflow(), live.labels()),
+                                    Set.of())
                     : List.of();
         } catch (SqlException noLongerValid) {
             return List.of();

@@ -21,6 +21,7 @@ import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.planner.reuse.Label;
+import dev.shunt.planner.reuse.LiveRankings;
 import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.planner.reuse.Placer;
 import dev.shunt.planner.reuse.Transition;
@@ -86,7 +87,8 @@ final class Planning {
         this.nextNumber = firstFreeNumber;
         this.base =
                 new BaseTables(live.catalog().tables(), liveSources, graph, options.allowDataLoss(), this::takeNumber);
-        this.views = normalize(graph, normalizer);
+        var rankings = new LiveRankings(live.dataflow(), live.labels());
+        this.views = normalize(graph, normalizer, rankings);
         this.refreshed = withDescendants(
                 view -> precautions.rebuilt().contains(view.name()) || (options.fullRefresh() && isEdited(view)));
         this.settled = new HashSet<>(SettledViews.of(
@@ -257,15 +259,20 @@ final class Planning {
                 .collect(Collectors.toCollection(HashSet::new));
     }
 
-    private List<NormalView> normalize(Graph graph, GraphNormalizer normalizer) {
+    private List<NormalView> normalize(Graph graph, GraphNormalizer normalizer, LiveRankings rankings) {
         Set<Identity> stored = storedIn(live);
         var sharing = new SharedGroups(stored::contains);
-        List<NormalView> normal = normalizer.normalize(base.tables(), graph.views(), sharing, precautions.asWritten());
+        List<NormalView> normal =
+                normalizer.normalize(base.tables(), graph.views(), sharing, rankings, precautions.asWritten());
         Set<String> changed = withOtherRows(normal);
         return stored.removeAll(sharing.onlyNarrowed(
                         view -> changed.contains(view) || !live.views().containsKey(view)))
                 ? normalizer.normalize(
-                        base.tables(), graph.views(), new SharedGroups(stored::contains), precautions.asWritten())
+                        base.tables(),
+                        graph.views(),
+                        new SharedGroups(stored::contains),
+                        rankings,
+                        precautions.asWritten())
                 : normal;
     }
 

@@ -94,14 +94,15 @@ public sealed interface Atom extends Identity.Bearer {
             }
         }
 
+        /** The sequences of the partition and of a window's calls are a part of its identity, as its store has them so. */
         public static Ranked of(Rows input, RankKind kind, List<Term> partition, List<Order> order) {
-            List<Term> sorted = Terms.sorted(partition);
-            Identity id = Identity.of(kind).and(input.id()).andInOrder(sorted).andInOrder(order);
+            List<Term> parts = partition.stream().distinct().toList();
+            Identity id = Identity.of(kind).and(input.id()).andInOrder(parts).andInOrder(order);
             return new Ranked(
                     input,
                     kind,
                     Optional.empty(),
-                    sorted,
+                    parts,
                     order,
                     Dependencies.keyOf(input).map(Atom::passed),
                     id);
@@ -119,14 +120,18 @@ public sealed interface Atom extends Identity.Bearer {
                     id.and(computed.peerKeys).andInOrder(computed.calls));
         }
 
-        /** {@code peerKeys} is how many of the order's keys say which rows are peers. The calls are in canonical order. */
+        /** {@code peerKeys} is how many of the order's keys say which rows are peers. */
         public record Window(int peerKeys, List<Call> calls) {}
 
         /** {@code argument} takes the place of the one in {@code shape}. */
         public record Call(WindowCall shape, Term argument) implements Identity.Bearer {
             @Override
             public Identity id() {
-                return Identity.of(shape.kind()).and(argument.id()).and(shape.frame() + " " + shape.parameter());
+                return idOf(shape, argument.id());
+            }
+
+            public static Identity idOf(WindowCall shape, Identity argument) {
+                return Identity.of(shape.kind()).and(argument).and(shape.frame() + " " + shape.parameter());
             }
         }
     }

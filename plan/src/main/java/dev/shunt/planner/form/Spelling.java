@@ -1,17 +1,21 @@
 package dev.shunt.planner.form;
 
+import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Term.Call;
 import dev.shunt.value.Type;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BiFunction;
+import java.util.stream.IntStream;
 
 /** The local rewrites that give one call one spelling. They are cheap, and are made again after each substitution. */
-final class Spelling {
+public final class Spelling {
     private static final Set<Function> COMMUTATIVE = EnumSet.of(
             Function.AND,
             Function.OR,
@@ -37,6 +41,47 @@ final class Spelling {
 
     static boolean commutes(Function function) {
         return COMMUTATIVE.contains(function);
+    }
+
+    private static boolean commutes(Function function, Type first, Type last) {
+        return commutes(function) && TypeFacts.family(first) == TypeFacts.family(last);
+    }
+
+    /**
+     * The same value, with the operands that commute in the order in which the model has their like. The normal form orders
+     * them by identity, so an edit far above can exchange them.
+     */
+    public static Expression inOrderOf(Expression model, Expression value) {
+        if (!(model instanceof Expression.Call old && value instanceof Expression.Call call)
+                || old.function() != call.function()
+                || old.arguments().size() != call.arguments().size()
+                || call.arguments().isEmpty()
+                || old.equals(call)) {
+            return value;
+        }
+        List<Expression> operands = call.arguments();
+        var placed = new Expression[operands.size()];
+        var rest = new ArrayList<>(IntStream.range(0, operands.size()).boxed().toList());
+        // Each pair is ordered only once, or a long sum would double the work with each term.
+        var ordered = new HashMap<Integer, Expression>();
+        BiFunction<Integer, Integer, Expression> orderedFor = (place, operand) -> ordered.computeIfAbsent(
+                place * placed.length + operand, _ -> inOrderOf(old.argument(place), operands.get(operand)));
+        if (commutes(
+                call.function(), operands.getFirst().type(), operands.getLast().type())) {
+            for (int place = 0; place < placed.length; place++) {
+                for (int next = 0; placed[place] == null && next < rest.size(); next++) {
+                    if (orderedFor.apply(place, rest.get(next)).equals(old.argument(place))) {
+                        placed[place] = orderedFor.apply(place, rest.remove(next));
+                    }
+                }
+            }
+        }
+        for (int place = 0; place < placed.length; place++) {
+            if (placed[place] == null) {
+                placed[place] = orderedFor.apply(place, rest.removeFirst());
+            }
+        }
+        return new Expression.Call(call.function(), List.of(placed), call.type());
     }
 
     private static Optional<Term> shortcut(Function function, Type type, List<Term> arguments) {
@@ -112,9 +157,8 @@ final class Spelling {
     }
 
     private static Term plain(Function function, Type type, List<Term> given) {
-        boolean commutes = COMMUTATIVE.contains(function)
-                && TypeFacts.family(given.getFirst().type())
-                        == TypeFacts.family(given.getLast().type());
+        boolean commutes = !given.isEmpty()
+                && commutes(function, given.getFirst().type(), given.getLast().type());
         List<Term> arguments = commutes ? given.stream().sorted(Term.ORDER).toList() : List.copyOf(given);
         Identity id = Identity.of(function).andInOrder(arguments);
         if (function == Function.CAST || function == Function.ASSIGN) {

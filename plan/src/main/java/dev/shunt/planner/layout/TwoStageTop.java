@@ -8,8 +8,8 @@ import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
-import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.UnaryOperator;
@@ -59,12 +59,20 @@ record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
     }
 
     private static TwoStageTop of(Rows rows, Ranked ranked, Term bucket, long bound) {
-        Instance first = Instance.of(Ranked.of(
-                ranked.input(), ranked.kind(), Lists.concatenate(ranked.partition(), List.of(bucket)), ranked.order()));
+        // The partition keeps its sequence, which a later plan reads from this stage.
+        var buckets = new ArrayList<>(ranked.partition());
+        buckets.add(
+                (int) buckets.stream()
+                        .takeWhile(term -> Term.ORDER.compare(term, bucket) < 0)
+                        .count(),
+                bucket);
+        Instance first = Instance.of(Ranked.of(ranked.input(), ranked.kind(), buckets, ranked.order()));
         Instance second = Instance.of(Ranked.of(
                 Rows.of(first.atom()).where(List.of(ranksWithin(bound, first))),
                 ranked.kind(),
-                ranked.partition().stream().map(term -> through(first, term)).toList(),
+                Terms.sorted(ranked.partition().stream()
+                        .map(term -> through(first, term))
+                        .toList()),
                 ranked.order().stream()
                         .map(key -> new Ranked.Order(through(first, key.value()), key.descending(), key.nullsFirst()))
                         .toList()));

@@ -35,6 +35,7 @@ public final class GraphNormalizer {
             NormalRelation readable,
             List<NormalRelation> inputs,
             SharedGroups.Dealings dealings,
+            Map<RankingKeys, List<RankingKeys>> layouts,
             boolean literal) {
         /** What has not changed is the same object, and comparing terms would cost much of what is saved. */
         @SuppressWarnings("ReferenceEquality")
@@ -53,6 +54,7 @@ public final class GraphNormalizer {
             Map<String, Catalog.Writable> tables,
             List<ViewDefinition> views,
             SharedGroups sharedGroups,
+            RankingPrecedent rankings,
             Set<String> asWritten) {
         var readable = new HashMap<String, NormalRelation>();
         var blocks = new HashMap<Catalog.Writable, NormalRelation>();
@@ -62,12 +64,19 @@ public final class GraphNormalizer {
         });
         var derived = new HashMap<String, Derived>();
         var normal = new ArrayList<NormalView>();
+        var chosen = new HashMap<RankingKeys, RankingKeys>();
         for (ViewDefinition definition : views) {
+            var layouts = new RankingLayouts(rankings, definition.name(), chosen);
             Derived form = derivedViews.get(definition.name());
             boolean literal = asWritten.contains(definition.name());
-            if (form == null || form.literal != literal || !form.holdsFor(definition, readable, sharedGroups)) {
-                form = derive(definition, readable, sharedGroups, literal);
+            if (form == null
+                    || form.literal != literal
+                    || !form.holdsFor(definition, readable, sharedGroups)
+                    || !layouts.repeats(form.layouts)) {
+                layouts = new RankingLayouts(rankings, definition.name(), chosen);
+                form = derive(definition, readable, sharedGroups, layouts, literal);
             }
+            layouts.publish();
             sharedGroups.add(form.dealings);
             derived.put(definition.name(), form);
             readable.put(definition.name(), form.readable);
@@ -82,14 +91,16 @@ public final class GraphNormalizer {
             ViewDefinition definition,
             Map<String, NormalRelation> readable,
             SharedGroups sharedGroups,
+            RankingLayouts layouts,
             boolean literal) {
         SharedGroups own = sharedGroups.forOneView();
-        NormalView view = new ViewNormalizer(definition, readable, own, literal).normalize();
+        NormalView view = new ViewNormalizer(definition, readable, own, layouts, literal).normalize();
         return new Derived(
                 view,
                 isLarge(view.block()) ? sealed(view.block()) : view.block(),
                 view.inputs().stream().map(readable::get).toList(),
                 own.dealings(),
+                layouts.answers(),
                 literal);
     }
 

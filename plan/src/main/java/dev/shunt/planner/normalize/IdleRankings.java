@@ -81,17 +81,19 @@ public final class IdleRankings {
         read.stream().filter(leaf -> leaf.attribute() instanceof Passed).forEach(leaf -> used.add(passed(leaf)));
         NormalRelation input = removedFrom(new NormalRelation(ranked.input(), used));
         UnaryOperator<Term> restated = term -> input.columns().get(used.indexOf(term));
-        var moved = Atom.Ranked.of(
-                input.rows(),
-                ranked.kind(),
-                ranked.partition().stream().map(restated).toList(),
-                ranked.order().stream()
-                        .map(key ->
-                                new Atom.Ranked.Order(restated.apply(key.value()), key.descending(), key.nullsFirst()))
-                        .toList());
-        if (moved.id().equals(ranked.id()) || !isStored.test(moved.id())) {
+        List<Term> partition = ranked.partition().stream().map(restated).toList();
+        List<Atom.Ranked.Order> order = ranked.order().stream()
+                .map(key -> new Atom.Ranked.Order(restated.apply(key.value()), key.descending(), key.nullsFirst()))
+                .toList();
+        // Releases up to f18330ba stored every partition in canonical order.
+        Optional<Atom.Ranked> stored = Stream.of(partition, Terms.sorted(partition))
+                .map(parts -> Atom.Ranked.of(input.rows(), ranked.kind(), parts, order))
+                .filter(other -> !other.id().equals(ranked.id()) && isStored.test(other.id()))
+                .findFirst();
+        if (stored.isEmpty()) {
             return Optional.empty();
         }
+        Atom.Ranked moved = stored.get();
         return Optional.of(new NormalRelation(
                 Rows.of(moved),
                 read.stream()

@@ -14,6 +14,7 @@ import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.normalize.RankingKeys.Key;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
@@ -26,27 +27,72 @@ import java.util.stream.Stream;
 
 /** The normal form of ranks, windows, LIMIT and repeated rows. */
 final class Rankings {
-    private Rankings() {}
+    private final RankingLayouts layouts;
+    private final Predicate<Identity> isStored;
+
+    Rankings(RankingLayouts layouts, Predicate<Identity> isStored) {
+        this.layouts = layouts;
+        this.isStored = isStored;
+    }
 
     /** Gives the input's columns, then the rank. */
-    static NormalRelation rank(
-            NormalRelation input,
-            RankKind kind,
-            List<Term> partition,
-            List<Order> order,
-            Predicate<Identity> isStored) {
+    NormalRelation rank(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
         List<Term> parts =
                 partition.stream().filter(key -> !(key instanceof Term.Literal)).toList();
         List<Order> keys = significant(input.rows(), order);
         NormalRelation written = ranked(input, kind, parts, keys);
         return isStored.test(atomOf(written).id())
                 ? written
-                : beforeLookups(input, kind, parts, keys, isStored).orElse(written);
+                : beforeLookups(input, kind, parts, keys).orElse(written);
     }
 
-    private static NormalRelation ranked(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
-        List<Order> complete = kind == RankKind.ROW_NUMBER ? withoutTies(input, partition, order) : order;
-        return extended(input, Atom.Ranked.of(input.rows(), kind, partition, complete), List.of(new Attribute.Rank()));
+    private NormalRelation ranked(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
+        List<Term> ties = kind == RankKind.ROW_NUMBER ? tieBreakers(input, partition, order) : List.of();
+        return extended(
+                input, laidOut(input.rows(), kind, partition, order, ties, List.of()), List.of(new Attribute.Rank()));
+    }
+
+    /** With the partition, the tie-breakers and the calls in the sequences that {@link RankingLayouts} gives. It is a window if it has calls. */
+    private Atom.Ranked laidOut(
+            Rows input,
+            RankKind kind,
+            List<Term> partition,
+            List<Order> order,
+            List<Term> ties,
+            List<Atom.Ranked.Call> calls) {
+        var written = new RankingKeys(
+                keysOf(partition.stream().distinct().toList()),
+                keysOf(order.stream().map(Order::value).toList()),
+                keysOf(ties),
+                calls.stream()
+                        .map(call -> Key.ofCall(call.id(), call.shape()))
+                        .distinct()
+                        .toList());
+        List<Atom.Ranked> options = layouts.of(written).stream()
+                .map(keys -> {
+                    List<Order> last = arranged(ties, keys.ties()).stream()
+                            .map(term -> new Order(term, false, false))
+                            .toList();
+                    var ranked = Atom.Ranked.of(
+                            input, kind, arranged(partition, keys.partition()), Lists.concatenate(order, last));
+                    return calls.isEmpty()
+                            ? ranked
+                            : ranked.with(new Atom.Ranked.Window(order.size(), arranged(calls, keys.calls())));
+                })
+                .toList();
+        return options.stream()
+                .filter(option -> options.size() > 1 && isStored.test(option.id()))
+                .findFirst()
+                .orElse(options.getFirst());
+    }
+
+    private static List<Key> keysOf(List<Term> terms) {
+        return terms.stream().map(term -> Key.ofValue(term.id(), term.type())).toList();
+    }
+
+    private static <T extends Identity.Bearer> List<T> arranged(List<T> values, List<Key> sequence) {
+        List<Identity> ids = values.stream().map(Identity.Bearer::id).toList();
+        return sequence.stream().map(key -> values.get(ids.indexOf(key.id()))).toList();
     }
 
     private static Atom atomOf(NormalRelation ranked) {
@@ -72,12 +118,8 @@ final class Rankings {
      *
      * <p>Safety: a lookup neither drops nor repeats a row, and the order does not use it, so it changes no rank.
      */
-    private static Optional<NormalRelation> beforeLookups(
-            NormalRelation input,
-            RankKind kind,
-            List<Term> partition,
-            List<Order> order,
-            Predicate<Identity> isStored) {
+    private Optional<NormalRelation> beforeLookups(
+            NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
         Rows core = input.rows()
                 .supplying(Lists.concatenate(
                         partition, order.stream().map(Order::value).toList()));
@@ -114,20 +156,19 @@ final class Rankings {
     }
 
     /** Gives the input's columns, then the calls. */
-    static NormalRelation window(
-            NormalRelation input, List<Term> partition, List<Order> order, List<Atom.Ranked.Call> calls) {
-        List<Identity> ids = calls.stream().map(Atom.Ranked.Call::id).toList();
-        List<Identity> sorted = ids.stream().distinct().sorted().toList();
-        var window = new Atom.Ranked.Window(
-                order.size(),
-                sorted.stream().map(id -> calls.get(ids.indexOf(id))).toList());
+    NormalRelation window(NormalRelation input, List<Term> partition, List<Order> order, List<Atom.Ranked.Call> calls) {
+        Atom.Ranked atom = laidOut(
+                input.rows(), RankKind.ROW_NUMBER, partition, order, tieBreakers(input, partition, order), calls);
+        List<Identity> stored = atom.window().stream()
+                .flatMap(window -> window.calls().stream())
+                .map(Atom.Ranked.Call::id)
+                .toList();
         return extended(
                 input,
-                Atom.Ranked.of(input.rows(), RankKind.ROW_NUMBER, partition, withoutTies(input, partition, order))
-                        .with(window),
+                atom,
                 calls.stream()
                         .<Attribute>map(call -> new Attribute.WindowResult(
-                                sorted.indexOf(call.id()), call.shape().type()))
+                                stored.indexOf(call.id()), call.shape().type()))
                         .toList());
     }
 
@@ -135,7 +176,7 @@ final class Rankings {
      * Gives the input's columns, then the number of the copy. A ranking stores a row once with its count, and numbers the
      * copies as it is read. Each row is a partition of its own, but equal rows without a key share one, and take turns.
      */
-    static NormalRelation expand(NormalRelation input, Term count) {
+    NormalRelation expand(NormalRelation input, Term count) {
         int width = input.columns().size();
         Optional<List<Term>> key = Dependencies.keyOf(input.rows());
         NormalRelation counted = input.with(
@@ -146,7 +187,7 @@ final class Rankings {
                 .subList(key.isPresent() ? width : 0, repeated.columns().size());
         NormalRelation ranked = extended(
                 repeated,
-                Atom.Ranked.of(repeated.rows(), RankKind.ROW_NUMBER, partition, List.of()),
+                laidOut(repeated.rows(), RankKind.ROW_NUMBER, partition, List.of(), List.of(), List.of()),
                 List.of(new Attribute.Rank()));
         Term rank = ranked.columns().getLast();
         Term turn = Terms.call(
@@ -169,9 +210,8 @@ final class Rankings {
         return new NormalRelation(Rows.of(atom), columns);
     }
 
-    static NormalRelation slice(
-            NormalRelation input, List<Order> order, long offset, OptionalLong limit, Predicate<Identity> isStored) {
-        NormalRelation ranked = rank(input, RankKind.ROW_NUMBER, List.of(), order, isStored);
+    NormalRelation slice(NormalRelation input, List<Order> order, long offset, OptionalLong limit) {
+        NormalRelation ranked = rank(input, RankKind.ROW_NUMBER, List.of(), order);
         Term rank = ranked.columns().getLast();
         var bounds = new ArrayList<Term>();
         if (offset > 0) {
@@ -189,18 +229,13 @@ final class Rankings {
      * by a key, or failing that by every value that the store could come to hold. Those are the leaves beneath the
      * columns, not their formulas: two rows of one day still differ in the time that is stored for it.
      */
-    private static List<Order> withoutTies(NormalRelation input, List<Term> partition, List<Order> order) {
+    private static List<Term> tieBreakers(NormalRelation input, List<Term> partition, List<Order> order) {
         List<Term> given =
                 Lists.concatenate(partition, order.stream().map(Order::value).toList());
         Dependencies fixed = Dependencies.of(input.rows(), given);
-        var complete = new ArrayList<>(order);
-        List<Term> tieBreakers =
-                Dependencies.keyOf(input.rows()).orElseGet(() -> List.copyOf(Terms.leaves(input.columns())));
-        for (Term term : Terms.sorted(tieBreakers)) {
-            if (!given.contains(term) && !fixed.determines(term)) {
-                complete.add(new Order(term, false, false));
-            }
-        }
-        return complete;
+        return Dependencies.keyOf(input.rows()).orElseGet(() -> List.copyOf(Terms.leaves(input.columns()))).stream()
+                .distinct()
+                .filter(term -> !given.contains(term) && !fixed.determines(term))
+                .toList();
     }
 }

@@ -34,6 +34,7 @@ final class ViewNormalizer {
     private final ViewDefinition view;
     private final Map<String, NormalRelation> readable;
     private final SharedGroups sharedGroups;
+    private final Rankings rankings;
     /** Whether inputs, groups and rankings are stored as they stand, so that nothing is merged with them. */
     private final boolean literal;
 
@@ -44,11 +45,16 @@ final class ViewNormalizer {
     private final AntiJoins antiJoins = new AntiJoins();
 
     ViewNormalizer(
-            ViewDefinition view, Map<String, NormalRelation> readable, SharedGroups sharedGroups, boolean literal) {
+            ViewDefinition view,
+            Map<String, NormalRelation> readable,
+            SharedGroups sharedGroups,
+            RankingLayouts layouts,
+            boolean literal) {
         this.literal = literal;
         this.view = view;
         this.readable = readable;
         this.sharedGroups = sharedGroups;
+        this.rankings = new Rankings(layouts, sharedGroups::isStored);
     }
 
     NormalView normalize() {
@@ -108,7 +114,7 @@ final class ViewNormalizer {
             case Relation.Window window -> window(window);
             case Relation.Expand expand -> {
                 Draft input = Draft.safe(evaluated(expand.input()));
-                yield Draft.safe(Rankings.expand(input.block(), evaluate(expand.count(), input)));
+                yield Draft.safe(rankings.expand(input.block(), evaluate(expand.count(), input)));
             }
             case Relation.SetOperation set ->
                 Draft.safe(SetOperations.of(set, evaluated(set.left()), evaluated(set.right())));
@@ -307,12 +313,8 @@ final class ViewNormalizer {
         Draft input = Draft.safe(evaluated(rank.input()));
         List<Term> partition =
                 rank.partition().stream().map(key -> evaluate(key, input)).toList();
-        return Draft.safe(Rankings.rank(
-                input.block(),
-                rank.kind(),
-                partition,
-                TimeOrders.withoutTime(order(rank.order(), input)),
-                sharedGroups::isStored));
+        return Draft.safe(rankings.rank(
+                input.block(), rank.kind(), partition, TimeOrders.withoutTime(order(rank.order(), input))));
     }
 
     private Draft window(Relation.Window window) {
@@ -325,7 +327,7 @@ final class ViewNormalizer {
         List<Atom.Ranked.Order> order = order(window.order(), input);
         boolean measured = window.calls().stream().anyMatch(TimeOrders::measuresKey);
         return Draft.safe(
-                Rankings.window(input.block(), partition, measured ? order : TimeOrders.withoutTime(order), calls));
+                rankings.window(input.block(), partition, measured ? order : TimeOrders.withoutTime(order), calls));
     }
 
     private Draft sort(Relation.Sort sort) {
@@ -336,12 +338,8 @@ final class ViewNormalizer {
         if (sort.isFence()) {
             return Draft.safe(GraphNormalizer.sealed(input.block()));
         }
-        return Draft.safe(Rankings.slice(
-                input.block(),
-                TimeOrders.withoutTime(order(sort.order(), input)),
-                sort.offset(),
-                sort.limit(),
-                sharedGroups::isStored));
+        return Draft.safe(rankings.slice(
+                input.block(), TimeOrders.withoutTime(order(sort.order(), input)), sort.offset(), sort.limit()));
     }
 
     private List<Atom.Ranked.Order> order(List<SortKey> keys, Draft input) {

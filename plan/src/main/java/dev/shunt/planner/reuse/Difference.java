@@ -6,6 +6,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Prover;
+import dev.shunt.planner.form.Spelling;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.LookupTree;
@@ -41,7 +42,7 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
         var changes = new ArrayList<Expression>();
         for (int i = 0; i < edge.columns().size(); i++) {
             Expression before = old.columns().get(i);
-            Expression after = edge.columns().get(i);
+            Expression after = Spelling.inOrderOf(before, edge.columns().get(i));
             if (!before.equals(after)) {
                 boolean onlyRematched = unguarded(before, edge).equals(unguarded(after, edge));
                 if (!onlyRematched && (i >= changeable || !new Resemblance(edge, reuse).holds(before, after))) {

@@ -1,11 +1,14 @@
 package dev.shunt.planner.reuse;
 
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import dev.shunt.planner.form.Spelling;
 import dev.shunt.planner.reuse.BuildStep.Method;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Stores;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -60,6 +63,10 @@ final class PatchRows implements ReuseRule<WantedRows> {
 
     private static Proof<Match> match(WantedRows wanted, Store.Derived store) {
         ReuseState reuse = wanted.reuse();
+        if (store instanceof Store.Ranking ranking && isRenumbered(wanted, ranking)) {
+            return new Proof.Unproven<>(
+                    "it is partitioned by a running total with a new formula, which would move most rows");
+        }
         Alignment.Sides aligned = Alignment.of(
                 reuse.circuit().edgesInto(Part.whole(store.id())),
                 wanted.edges(),
@@ -79,6 +86,32 @@ final class PatchRows implements ReuseRule<WantedRows> {
                         .toList(),
                 NEAREST_FIRST,
                 pairings.isEmpty() ? Patch.OTHER_INPUTS : OTHER_COLUMNS);
+    }
+
+    /**
+     * Whether its partitions are numbered by a running total, as sessions are, and that total is redefined. One step more then
+     * moves all later rows, and a fork reads each partition that they leave or enter. This is a guess: see journal/live-layout.md.
+     */
+    private static boolean isRenumbered(WantedRows wanted, Store.Ranking live) {
+        Label label = wanted.reuse().live().labels().get(live.id());
+        return label.columns().stream()
+                .filter(held -> held.number() < live.keyWidth()
+                        && held.id().outline()
+                                != wanted.columns().get(held.number()).id().outline())
+                .anyMatch(held -> wanted.edges().stream()
+                        .anyMatch(edge -> Port.within(edge.columns().get(held.number())).stream()
+                                .anyMatch(port -> port.column() == Port.EXTRA
+                                        && keepsRunningTotal(
+                                                wanted.reuse().circuit().store(edge.storeAt(port))))));
+    }
+
+    private static boolean keepsRunningTotal(Store store) {
+        return store instanceof Store.Ranking ranking
+                && ranking.window().stream()
+                        .flatMap(window -> window.calls().stream())
+                        .anyMatch(call -> call.kind() == WindowCall.Kind.SUM
+                                && call.frame().start().isBounded()
+                                        != call.frame().end().isBounded());
     }
 
     /** A few rows of a VALUES list say as much about the order of the columns as all do. */
@@ -121,8 +154,10 @@ final class PatchRows implements ReuseRule<WantedRows> {
             for (int position = 0;
                     positions.get(i) == null && position < old.columns().size();
                     position++) {
+                Expression held = old.columns().get(position);
                 if (!positions.contains(position)
-                        && fits.test(old.columns().get(position), edge.columns().get(i))) {
+                        && fits.test(
+                                held, Spelling.inOrderOf(held, edge.columns().get(i)))) {
                     positions.set(i, position);
                 }
             }

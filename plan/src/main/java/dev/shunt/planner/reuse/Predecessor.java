@@ -3,6 +3,8 @@ package dev.shunt.planner.reuse;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
 import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.Design;
 import dev.shunt.planner.layout.GroupDesign;
@@ -76,7 +78,13 @@ record Predecessor(Store.Derived store, Label label) {
 
     private boolean hasKeysOf(GroupDesign groups) {
         return IntStream.range(0, groups.shape().keyWidth())
-                .allMatch(i -> resembles(i, groups.key().terms().get(i).id()));
+                .allMatch(i -> spellings(groups.key().terms().get(i), groups.input()).stream()
+                        .anyMatch(key -> resembles(i, key.id())));
+    }
+
+    /** A column that a new join equates with others may now go by the name of any of them. */
+    private static List<? extends Term> spellings(Term key, Rows rows) {
+        return key instanceof Term.Leaf leaf ? rows.classOf(leaf) : List.of(key);
     }
 
     private boolean hasFormulasOf(Design design, LiveState live) {
