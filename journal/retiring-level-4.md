@@ -21,3 +21,7 @@ before that computes; or a new one does, and raises the level before all else, w
 **Left.** A cluster that `f18330ba` has raised, or one restored from a backup of `b213ac10`, cannot tell a dropped name from one that is yet to be created.
 
 **Tests.** `SemanticsTest.oneWithoutStoresIsNotReadUntilThen`, `aLogOfTheFirstLevelIsRaisedThoughUpgradesAreHeldAndItsUnknownGranteesCountAsDropped`, and `ReleasedFoldersIT`.
+
+## What an independent test (model-run) found
+While `SELECT` gave `55000`, a new `SUBSCRIBE` got a snapshot with the literal's old meaning. It is now refused too. That was checked on real processes, from a folder of `b213ac10`, and has no test in CI.
+In that run, one of 28 tries still got the old rows: it came between the swap and the changelog's next stamp. Its mark named the old version, as after any swap, and we left that.

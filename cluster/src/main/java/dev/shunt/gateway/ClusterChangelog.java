@@ -3,6 +3,7 @@ package dev.shunt.gateway;
 import dev.shunt.algebra.Field;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.database.Changelog;
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
@@ -161,6 +162,14 @@ final class ClusterChangelog implements Changelog {
 
     @Override
     public Changelog.Cursor rows() {
+        // Whoever has a copy already gets its correction as changes. A new copy would begin with rows that SELECT
+        // refuses.
+        if (snapshot.outdatedViews().contains(output.view())) {
+            throw new SqlException(
+                    SqlState.NOT_IN_PREREQUISITE_STATE,
+                    "\"%s\" has no snapshot to give just now, because %s"
+                            .formatted(output.view(), SetAside.OUTDATED.reason()));
+        }
         return read(Optional.empty());
     }
 
