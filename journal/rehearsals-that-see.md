@@ -42,6 +42,10 @@ was touched by the edit. And the view, now counted as rehearsed, lost its check 
 | Before | 34,809 | 114,558 | 527,972 | 130,309 |
 | After | 0 | 2,624 | 0 | 0 |
 
+On one node, with 6 million rows of `parcels`, `f18330ba` made a check in six migrations, of 2.8 s in all. Now none that builds state made one, though the cores were overloaded,
+and the first build's rehearsal was not cut short. That load makes the times to live incomparable. It also left a metadata change, which has 0.5 s, with nothing compared.
+Forty machines have not been tried.
+
 **Cost.** Rehearsals that leave nothing after their first run are as before. The others take about as long as their blind draws did, and at worst 0.7 s more, on a busy machine.
 
 **Left.** `carrier_review_list`, whose three tests of totals pull against each other, and `nexmark`'s `auction_id % 123 = 0` over a formula. A change that is rehearsed before it starts, as one with a budget is, still has only 2 s.

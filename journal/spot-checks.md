@@ -75,3 +75,18 @@ A view that needed more rows than the allowance [went live uncompared](bugs/larg
 | **Scan for as long as the build itself was allowed to take** | Chosen. A view that was built from its inputs has time to scan them again. A roll-up or a metadata change over a huge table has not |
 
 Shuffling needs all rows on the heap. So a difference is now put to the twelve shuffles only if the view chooses among equal values that look different. Ties are looked for in all views.
+
+## One scan for a total
+A total has no first row until all its input is read. So finding its keys took one whole scan, and comparing them a second. The keys are now guessed from an evaluation over the first 200 rows of each input.
+Any keys are sound, but wrong guesses would show no missing row. So a match counts only if some guess is a key of the true result. Otherwise the check goes on as before, and has then scanned three times.
+
+`parcels` at 500,000 rows, on the engine in memory: processor time of the plain side, as the best of six, on a busy machine.
+
+| | `depot_backlog`, ms | `shipper_credits_monthly`, ms |
+|---|--:|--:|
+| Two scans | 151 | 207 |
+| **Guessed keys** | 92 | 119 |
+| And the keys' filter tested among the lookups, so that other facts skip the rest | 98 | 92 |
+
+The last was taken out again, as it gained too little to be sure of. The remaining scan still follows the build, one view at a time, and grows with the tables.
+Running it beside the build was not tried: the two sides would stand at different points. [A rehearsal that searches](rehearsals-that-see.md) leaves few views to it.

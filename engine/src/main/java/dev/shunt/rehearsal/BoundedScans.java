@@ -22,8 +22,10 @@ import java.util.Random;
  * @param order if present, it shuffles the rows of each scan
  * @param wantsAllRows whether its queries are read to their end
  */
-record BoundedScans(Snapshot snapshot, ScanAllowance allowance, Optional<Random> order, boolean wantsAllRows) {
-    RowCursor scan(Flow flow, List<Object> keyPrefix) {
+record BoundedScans(Snapshot snapshot, ScanAllowance allowance, Optional<Random> order, boolean wantsAllRows)
+        implements NextSnapshot.Scans {
+    @Override
+    public RowCursor scan(Flow flow, List<Object> keyPrefix) {
         if (wantsAllRows && keyPrefix.isEmpty()) {
             allowance.checkWhole(flow.source());
         }

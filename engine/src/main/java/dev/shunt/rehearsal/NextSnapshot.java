@@ -10,6 +10,7 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.query.operator.Cursors;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
@@ -21,19 +22,32 @@ import java.util.Set;
  * A version that is not live yet. No view of it has stopped, as its stores are the new ones.
  *
  * @param complete the stores that have all their rows at the snapshot's point. Reading another throws
- * @param bounds if empty, the shards filter and add up any number of rows, as for an ad hoc query
+ * @param scans if empty, the shards filter and add up any number of rows, as for an ad hoc query
  */
-record NextSnapshot(Snapshot snapshot, Set<StoreId> complete, Optional<BoundedScans> bounds) implements Snapshot {
+record NextSnapshot(Snapshot snapshot, Set<StoreId> complete, Optional<Scans> scans) implements Snapshot {
+    /** Scans that leave no work to the shards. */
+    interface Scans {
+        RowCursor scan(Flow flow, List<Object> keyPrefix);
+    }
+
+    /** Each scan ends after so many rows, as if it had no more. */
+    static NextSnapshot ofFirstRows(Snapshot snapshot, Set<StoreId> complete, int rows) {
+        return new NextSnapshot(
+                snapshot,
+                complete,
+                Optional.of((flow, keyPrefix) -> Cursors.slice(snapshot.scan(flow, keyPrefix), 0, rows)));
+    }
+
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
         requireComplete(flow);
-        return bounds.isPresent() ? bounds.get().scan(flow, keyPrefix) : snapshot.scan(flow, keyPrefix);
+        return scans.isPresent() ? scans.get().scan(flow, keyPrefix) : snapshot.scan(flow, keyPrefix);
     }
 
     @Override
     public Optional<RowCursor> scan(Flow flow, List<Object> keyPrefix, ShardWork work) {
         requireComplete(flow);
-        return bounds.isPresent() ? Optional.empty() : snapshot.scan(flow, keyPrefix, work);
+        return scans.isPresent() ? Optional.empty() : snapshot.scan(flow, keyPrefix, work);
     }
 
     private void requireComplete(Flow flow) {

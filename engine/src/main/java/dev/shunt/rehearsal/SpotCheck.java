@@ -7,7 +7,9 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.expression.Calls;
+import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.inspect.Definitions;
 import dev.shunt.query.QueryRunner;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -53,6 +56,9 @@ public final class SpotCheck {
     private static final Logger LOG = LoggerFactory.getLogger(SpotCheck.class);
 
     private static final int KEYS_FROM_EACH_SIDE = 4;
+
+    /** Of each input, to find keys with. */
+    private static final int FIRST_ROWS = 200;
 
     private final Snapshot snapshot;
     private final Set<StoreId> complete;
@@ -80,9 +86,33 @@ public final class SpotCheck {
     public Outcome compare(ViewDefinition view) {
         Outcome quick = compareQuickly(view);
         var unbounded = new NextSnapshot(snapshot, complete, Optional.empty());
-        return quick instanceof Outcome.Undecided && allowance.hasRunOut()
-                ? compare(view, unbounded, unbounded)
-                : quick;
+        if (!(quick instanceof Outcome.Undecided && allowance.hasRunOut())) {
+            return quick;
+        }
+        Outcome guessed = undecidedIfTooMuch(view, () -> compareOnGuessedKeys(view, unbounded));
+        return guessed instanceof Outcome.Undecided
+                ? undecidedIfTooMuch(view, () -> compareOnKeys(view, unbounded, unbounded))
+                : guessed;
+    }
+
+    /**
+     * A total has no first row before all its input has been scanned. So the plain evaluation's keys are guessed from the first rows of
+     * its inputs. Undecided if none of them proves to be a key of its true result, as rows that the view lacks could then not show.
+     */
+    private Outcome compareOnGuessedKeys(ViewDefinition view, Snapshot unbounded) {
+        Relation definition = Definitions.atTimeOf(unbounded, view.query());
+        List<Object[]> guessed = firstRows(definition, NextSnapshot.ofFirstRows(snapshot, complete, FIRST_ROWS));
+        if (guessed.isEmpty()) {
+            return new Outcome.Undecided();
+        }
+        var stored = new Relation.Scan(view.name(), definition.types());
+        List<Expression> keys = keysOf(Lists.concatenate(firstRows(stored, unbounded), guessed), definition);
+        Sides rows = readSides(definition, stored, keys, unbounded);
+        Evaluator isGuessed = Evaluator.lenient(Expressions.and(keysOf(guessed, definition)));
+        Outcome outcome = judge(Relations.filter(definition, keys), rows);
+        return outcome instanceof Outcome.Same && rows.plain.stream().noneMatch(isGuessed::test)
+                ? new Outcome.Undecided()
+                : outcome;
     }
 
     /**
@@ -94,17 +124,19 @@ public final class SpotCheck {
         if (!withinAllowance.containsKey(view.name())) {
             withinAllowance.put(
                     view.name(),
-                    compare(
+                    undecidedIfTooMuch(
                             view,
-                            bounded(allowance, Optional.empty(), false),
-                            bounded(allowance, Optional.empty(), true)));
+                            () -> compareOnKeys(
+                                    view,
+                                    bounded(allowance, Optional.empty(), false),
+                                    bounded(allowance, Optional.empty(), true))));
         }
         return withinAllowance.get(view.name());
     }
 
-    private Outcome compare(ViewDefinition view, Snapshot forFirstRows, Snapshot forAllRows) {
+    private static Outcome undecidedIfTooMuch(ViewDefinition view, Supplier<Outcome> comparison) {
         try {
-            return Rehearser.guarded(() -> compareOnKeys(view, forFirstRows, forAllRows));
+            return Rehearser.guarded(comparison);
         } catch (SqlException failure) {
             rethrowIfLost(failure);
             LOG.debug("could not compare {}: {}", view.name(), failure.getMessage());
@@ -122,11 +154,23 @@ public final class SpotCheck {
         if (examples.isEmpty()) {
             return new Outcome.Undecided();
         }
-        List<Expression> keys = Definitions.filterableColumns(definition).stream()
+        List<Expression> keys = keysOf(examples, definition);
+        return judge(Relations.filter(definition, keys), readSides(definition, stored, keys, forAllRows));
+    }
+
+    /** A test for each column of the view's key, which the examples pass. */
+    private static List<Expression> keysOf(List<Object[]> examples, Relation definition) {
+        return Definitions.filterableColumns(definition).stream()
                 .map(column -> among(examples, column))
                 .toList();
-        Relation plain = Relations.filter(definition, keys);
-        Sides rows = sideBySide(plain, Relations.filter(stored, keys), query -> rowsOf(query, forAllRows));
+    }
+
+    private static Sides readSides(Relation definition, Relation stored, List<Expression> keys, Snapshot rows) {
+        return sideBySide(
+                Relations.filter(definition, keys), Relations.filter(stored, keys), query -> rowsOf(query, rows));
+    }
+
+    private Outcome judge(Relation plain, Sides rows) {
         RowDifference difference = RowDifference.between(rows.plain, rows.stored);
         if (difference.isEmpty()) {
             return new Outcome.Same();

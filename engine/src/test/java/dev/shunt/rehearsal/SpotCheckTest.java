@@ -128,6 +128,32 @@ class SpotCheckTest {
     }
 
     @Test
+    void theInputOfATotalIsScannedOnlyOnce() {
+        start("TABLE shops");
+        String view = "SELECT amount, count(*) FROM orders GROUP BY amount";
+        Plan plan = plan(view);
+        rig.fill(plan.transition(), 10_000);
+
+        try (Snapshot snapshot = rig.snapshot(plan.next().catalog())) {
+            var check = new SpotCheck(snapshot, plan.transition().storesById().keySet(), 100);
+
+            assertThat(check.compare(planner.read(graph(view)).views().getFirst()))
+                    .isEqualTo(new Outcome.Same());
+            assertThat(snapshot.rowsScanned()).isBetween((long) ORDERS, ORDERS * 3L / 2);
+        }
+    }
+
+    /** Over the first orders alone, the large group is small enough. In truth only the other is, and the plan loses it. */
+    @Test
+    void keysThatWereGuessedWronglyDoNotHideAMissingRow() {
+        start("TABLE shops");
+        String view =
+                "SELECT amount = 8, count(*) FROM orders WHERE amount <> 8 OR id = 17908 GROUP BY 1 HAVING count(*) < %d";
+
+        assertThat(check(view.formatted(1_000), plan(view.formatted(1)), 100)).isInstanceOf(Outcome.Different.class);
+    }
+
+    @Test
     void soIsOneThatLosesAllRows() {
         start("TABLE shops");
         String view = "SELECT town, sum(amount) FROM orders JOIN shops USING (shop) GROUP BY town HAVING count(*) > ";
