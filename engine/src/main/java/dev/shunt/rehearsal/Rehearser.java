@@ -115,10 +115,14 @@ public final class Rehearser {
         var search = new RowSearch(new BothVersions(live, plan.next(), desired));
         for (int round = 0; round < MOST_SEARCHES && !hasComparedAll(); round++) {
             Excerpt rest = uncompared();
-            var rows = new RandomRows(ValueMix.PLAIN, KEYS, testsIn(rest, plan.next()), round);
+            var tests = testsIn(rest, plan.next());
+            var rows = new RandomRows(ValueMix.PLAIN, KEYS, tests, round);
+            var rowsForCopies = new RandomRows(ValueMix.PLAIN, KEYS, tests, round);
             int known = compared.size();
-            Optional<RehearsalOutcome.Failed> failed =
-                    search.rowsFor(rest.views(), rows).flatMap(found -> run(rest, rows, found, search));
+            Optional<RehearsalOutcome.Failed> failed = search.rowsFor(rest.views(), rows)
+                    .flatMap(found -> run(rest, rows, found, search)
+                            .or(() -> search.withCopies(found, rowsForCopies)
+                                    .flatMap(more -> run(rest, rowsForCopies, more, search))));
             if (failed.isPresent() || compared.size() == known) {
                 return failed;
             }

@@ -41,6 +41,9 @@ final class RowSearch {
 
     private static final int MOST_DIGITS = 5;
 
+    /** Of each row that was found. */
+    private static final int MOST_COPIES = 12;
+
     private final BothVersions versions;
     private final Map<String, Relation> queries;
     private final Random random = new Random(1);
@@ -65,6 +68,51 @@ final class RowSearch {
             hasFoundAny |= found.isPresent();
         }
         return hasFoundAny ? Optional.of(graph) : Optional.empty();
+    }
+
+    /**
+     * Few of the rows that were found get through, and they have no NULLs, so most mistakes would not show on them. This adds copies
+     * of each under new keys: an exact one, and others that differ in one column that the edit reads. Empty if it reads none.
+     */
+    Optional<DrawnGraph> withCopies(DrawnGraph found, RandomRows rows) {
+        var edited = new TreeMap<String, List<Integer>>();
+        versions.lineageOfTheEdit().columns().stream()
+                .filter(column -> !ClockTables.has(column.table()))
+                .forEach(column -> edited.computeIfAbsent(column.table(), _ -> new ArrayList<>())
+                        .add(column.position()));
+        DrawnGraph graph = found;
+        for (var columns : edited.entrySet()) {
+            Catalog.Writable table = versions.catalog().tables().get(columns.getKey());
+            graph = graph.with(
+                    columns.getKey(), withCopies(table, found.rowsOf(columns.getKey()), columns.getValue(), rows));
+        }
+        return edited.isEmpty() ? Optional.empty() : Optional.of(graph);
+    }
+
+    private List<Object[]> withCopies(
+            Catalog.Writable table, List<Object[]> originals, List<Integer> edited, RandomRows rows) {
+        List<ColumnDefinition> columns = table.definition().columns();
+        List<Integer> key = table.definition().primaryKey();
+        List<Integer> varied =
+                edited.stream().filter(position -> !key.contains(position)).toList();
+        var all = new ArrayList<>(originals);
+        int turn = 0;
+        for (Object[] original : originals) {
+            for (int number = 0; number < Math.min(1 + 4 * varied.size(), MOST_COPIES); number++) {
+                Object[] copy = original.clone();
+                copy[key.getLast()] =
+                        ValueMix.serial(all.size(), columns.get(key.getLast()).type());
+                if (number > 0) {
+                    int position = varied.get(turn % varied.size());
+                    boolean isNull = turn++ / varied.size() % 4 == 0
+                            && !columns.get(position).notNull();
+                    copy[position] =
+                            isNull ? null : rows.valuesOf(table, position).draw(random, false);
+                }
+                all.add(copy);
+            }
+        }
+        return withUniqueKeys(table, all);
     }
 
     /** Whether the view has rows, and other ones than before if it is redefined. Otherwise a patch that does nothing would pass. */

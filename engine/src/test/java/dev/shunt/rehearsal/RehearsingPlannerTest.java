@@ -304,9 +304,13 @@ class RehearsingPlannerTest {
     }
 
     private static Plan claiming(String filter, Plan plan) {
+        return claiming(graph(filter), plan);
+    }
+
+    static Plan claiming(List<SourceFile> sources, Plan plan) {
         GraphVersion next = plan.next();
         var claimed = new GraphVersion(
-                next.number(), graph(filter), next.catalog(), next.dataflow(), next.labels(), next.views(), 0);
+                next.number(), sources, next.catalog(), next.dataflow(), next.labels(), next.views(), 0);
         return new Plan(plan.tables(), plan.transition(), claimed, plan.nextFreeNumber(), plan.work());
     }
 

@@ -63,6 +63,35 @@ class SpotCheckTest {
                 .isEqualTo(new Outcome.Different("it lacks ('0', '840310') and has too many of ('0', '841500')"));
     }
 
+    @Test
+    void aMistakeThatOnlyRepeatedValuesShowIsCaughtInAViewWhoseRowsHadToBeSought() {
+        assertThat(isCaught("count(DISTINCT amount)", "count(amount)")).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A view that a search has reached is not compared on real keys, though no row found shows the mistake",
+            withExceptions = BrokenPromise.class)
+    void soIsOneThatOnlyRareValuesShow() {
+        boolean isCaught = isCaught("count(*) FILTER (WHERE id - amount <> 700)", "count(*)");
+
+        promised(() -> assertThat(isCaught).isTrue());
+    }
+
+    /** Whether the rehearsal fails, or leaves the view to a check, which the real rows do not pass. */
+    private boolean isCaught(String wanted, String planned) {
+        String view = "SELECT shop, sum(id)%s FROM orders WHERE amount > (abs(shop) + 1) * 90 GROUP BY shop";
+        start(view.formatted(""));
+        String edited = view.formatted(", " + wanted);
+        Plan wrong = RehearsingPlannerTest.claiming(graph(edited), plan(view.formatted(", " + planned)));
+        assertThat(check(edited, wrong, ENOUGH_ROWS)).isInstanceOf(Outcome.Different.class);
+
+        var rehearser = new Rehearser(live.next(), wrong, planner.read(graph(edited)));
+        return rehearser.rehearse(Duration.ofMinutes(1)) instanceof RehearsalOutcome.Failed
+                || rehearser.unreached().contains("v");
+    }
+
     @ParameterizedTest
     @CsvSource({"count(*) > 17000, count(*) > 16500", "count(*) > 16500, count(*) > 17000"})
     void missingAndSurplusRowsAreBothCaught(String planned, String wanted) {
