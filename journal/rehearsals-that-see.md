@@ -48,4 +48,6 @@ Forty machines have not been tried.
 
 **Cost.** Rehearsals that leave nothing after their first run are as before. The others take about as long as their blind draws did, and at worst 0.7 s more, on a busy machine.
 
+**Found later.** Many planted mistakes did not show on so few rows, so [copies of them are tried too](bugs/test-of-speed-steps.md).
+
 **Left.** `carrier_review_list`, whose three tests of totals pull against each other, and `nexmark`'s `auction_id % 123 = 0` over a formula. A change that is rehearsed before it starts, as one with a budget is, still has only 2 s.
