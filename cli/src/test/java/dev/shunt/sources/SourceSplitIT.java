@@ -21,6 +21,7 @@ import dev.shunt.testing.Postgres;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -31,6 +32,9 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** One change follows a new table, and has a live view read it. */
 class SourceSplitIT {
@@ -122,6 +126,75 @@ class SourceSplitIT {
             assertThat(rig.admin.undo(migration).problem())
                     .hasValueSatisfying(problem -> assertThat(problem.message()).contains("users", "shunt.toml"));
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void noRevertTurnsAViewToATableThatIsNoLongerFollowed(boolean inOneChange) {
+        String tables = USERS + PROFILES + "CREATE VIEW ids AS SELECT id FROM users;";
+        requireLive(begin(tables + "CREATE VIEW people AS SELECT count(*) AS n FROM ids;", shop("users")), "100");
+        String moved = tables + "CREATE VIEW people AS SELECT count(*) AS n FROM profiles;";
+        MigrationReport begun = begin(moved, inOneChange ? shop("profiles") : shop("users", "profiles"));
+        requireLive(begun, "70");
+        if (!inOneChange) {
+            assertThat(rig.admin.undo(Optional.of(begun.id())).problem()).isEmpty();
+            rig.declare(shop("profiles"));
+        }
+
+        assertThat(rig.admin.undo(Optional.of(begun.id())).problem())
+                .hasValueSatisfying(
+                        problem -> assertThat(problem.message()).contains("people would read users", "shunt.toml"));
+        assertThat(rig.admin.undo(Optional.empty()).problem()).isPresent();
+    }
+
+    @Test
+    void aViewOfATableThatClientsWriteIsRevertedThoughASourceHasChanged() {
+        String notes = BEFORE + "CREATE TABLE notes (id INT PRIMARY KEY);";
+        requireLive(begin(notes + "CREATE VIEW noted AS SELECT id FROM notes;", shop("users")), "100");
+        MigrationReport begun = begin(notes + "CREATE VIEW noted AS SELECT id FROM notes WHERE id > 0;", shop("users"));
+        requireLive(begun, "100");
+        rig.apply(
+                notes + PROFILES + "CREATE VIEW noted AS SELECT id FROM notes WHERE id > 0;",
+                shop("users", "profiles"));
+
+        assertThat(rig.admin.undo(Optional.of(begun.id())).problem()).isEmpty();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"DROP TABLE profiles, with a table profiles", "ALTER TABLE profiles DROP CONSTRAINT profiles_pkey, key"
+    })
+    void aTableThatTheOriginCannotGiveIsNotAdded(String trouble, String reason) {
+        origin.execute(trouble);
+
+        requireRefusedAhead(begin(JOINED, shop("users", "profiles")), reason);
+
+        assertThat(rig.status("shop").tables()).containsExactly("users");
+        origin.execute("INSERT INTO users VALUES (0)");
+        rig.awaitRows("TABLE people", "101");
+    }
+
+    @Test
+    void aTopicThatKafkaLacksIsNotAdded(@TempDir Path logs) throws Exception {
+        try (var broker = new KafkaBroker(logs)) {
+            var sources = new HashMap<>(shop("users"));
+            sources.put("crm", SourceRig.topic(broker, "profiles", SourceSpec.Format.JSON, Optional.empty()));
+
+            requireRefusedAhead(begin(JOINED, sources), "no topic profiles");
+
+            broker.createTopic("profiles", 1);
+            requireLive(begin(JOINED, sources), "0");
+            rig.forgetAll();
+        }
+    }
+
+    private static void requireRefusedAhead(MigrationReport begun, String reason) {
+        eventually(() -> assertThat(rig.admin.status().migrations()).isEmpty());
+        MigrationReport outcome = rig.admin.follow(begun, _ -> {});
+        assertThat(outcome.phase()).isEqualTo(Phase.REFUSED);
+        assertThat(outcome.detail()).contains(reason);
+        assertThat(rig.query("SELECT tablename FROM pg_tables"))
+                .contains(List.of("users"))
+                .doesNotContain(List.of("profiles"));
     }
 
     @Test

@@ -47,6 +47,9 @@ public interface SourceHost {
     /** For a live table that this source is declared to follow. Does not block. */
     FirstCopy firstCopyOf(String source, StoreId table);
 
+    /** Why a source so declared would halt at one of these tables, which it does not follow yet. Blocks while it asks the origin, if it can. */
+    Optional<String> obstacleToCopying(String source, SourceSpec spec, List<Catalog.Writable> tables);
+
     /** Without those that have been removed. Does not block. */
     Map<String, SourceSpec> declared();
 

@@ -64,6 +64,11 @@ final class NoSources implements SourceHost {
     }
 
     @Override
+    public Optional<String> obstacleToCopying(String source, SourceSpec spec, List<Catalog.Writable> tables) {
+        throw new UnsupportedOperationException();
+    }
+
+    @Override
     public FirstCopy firstCopyOf(String source, StoreId table) {
         throw new UnsupportedOperationException();
     }

@@ -186,6 +186,21 @@ public final class Sources implements SourceHost {
                 .orElseGet(FirstCopy.Running::new);
     }
 
+    @Override
+    public Optional<String> obstacleToCopying(String source, SourceSpec spec, List<Catalog.Writable> tables) {
+        return switch (spec.kind()) {
+            case POSTGRES -> PostgresReader.findObstacle(spec, tables);
+            case KAFKA ->
+                KafkaReader.findLackingTopic(
+                        spec.kafka().orElseThrow(),
+                        source,
+                        tables.stream()
+                                .map(table ->
+                                        spec.tables().get(table.definition().name()))
+                                .toList());
+        };
+    }
+
     private Optional<String> sourceOf(Catalog.Writable table) {
         return register.declared().entrySet().stream()
                 .filter(source -> source.getValue()

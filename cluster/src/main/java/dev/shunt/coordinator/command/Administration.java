@@ -142,7 +142,11 @@ public final class Administration {
                 MigrationApi.GRAPH_ID,
                 _ -> new MigrationApi.GraphId(term.state().journal().graphId()));
         serveInBackground(
-                MigrationApi.UNDO, request -> Reversals.of(term.state().journal(), request.migration()));
+                MigrationApi.UNDO,
+                request -> Reversals.of(
+                        term.state().journal(),
+                        request.migration(),
+                        term.sources().declared().values()));
         serveAtOnce(
                 MigrationApi.PRIOR,
                 _ -> new MigrationApi.Sources(term.state().journal().revertSources()));

@@ -80,6 +80,22 @@ record Preparation(PlannedChange planned, PlanRequest request, GraphVersion live
                 .declaring(declared.editsTo(new Declarations(specs, declared.sinks())));
     }
 
+    /** The tables that a source is to begin with, and its declaration from then on. */
+    record Addition(String source, SourceSpec spec, List<Catalog.Writable> tables) {}
+
+    Addition additionTo(String source) {
+        SourceSpec spec = withAddedTables(source);
+        Map<String, String> kept = keptTablesOf(source);
+        return new Addition(
+                source,
+                spec,
+                spec.tables().keySet().stream()
+                        .filter(table -> !kept.containsKey(table))
+                        .sorted()
+                        .map(planned.plan().next().catalog().tables()::get)
+                        .toList());
+    }
+
     /** It has the wanted settings, as the added tables may need those, and follows the live tables as it does now. */
     private SourceSpec withAddedTables(String source) {
         SourceSpec wanted = wanted(source);

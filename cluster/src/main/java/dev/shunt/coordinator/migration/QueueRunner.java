@@ -103,7 +103,13 @@ public final class QueueRunner {
                             .formatted(earlier.get().id())));
         }
         PlanRequest tables = copies.preparation().get();
-        return admit(journal, entry.id(), tables)
+        return term.inBackground(() -> copies.refusalByOrigins(term.sources()))
+                .thenComposeAsync(
+                        refusal -> refusal.<CompletableFuture<Admission>>map(why -> CompletableFuture.completedFuture(
+                                        new Admission.Refused(new Problem(Problem.Kind.REFUSED, why))))
+                                .orElseGet(() -> admit(journal, entry.id(), tables)),
+                        term.loop())
+                .exceptionallyCompose(QueueRunner::refuseIfBroken)
                 .thenApplyAsync(
                         ofTables -> switch (ofTables) {
                             case Admission.Refused(Problem problem) -> refusal(entry.id(), problem.message());

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.migration;
 import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.MigrationApi.Undo;
 import dev.shunt.admin.RestoreTable;
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -11,6 +12,7 @@ import dev.shunt.ledger.MigrationHistory.Ended;
 import dev.shunt.merge.PastMigration;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,7 +25,7 @@ public final class Reversals {
     private Reversals() {}
 
     /** Without a number, they lead back to the version before the live one. */
-    public static Undo of(Journal journal, Optional<Long> migration) {
+    public static Undo of(Journal journal, Optional<Long> migration, Collection<SourceSpec> sources) {
         Optional<MigrationReport> declaredOnly = migration
                 .map(id -> journal.history().find(id).map(Ended::report))
                 .orElseGet(
@@ -38,7 +40,10 @@ public final class Reversals {
                             .formatted(declaredOnly.get().id()));
         }
         Undo undo = migration.map(id -> ofMigration(journal, id)).orElseGet(() -> ofLastSwap(journal));
-        return unlessItOrphansATable(unlessItReopensARestore(undo), journal);
+        Undo checked = unlessItOrphansATable(unlessItReopensARestore(undo), journal);
+        return UnfollowedTables.refusalOf(checked, journal, sources)
+                .map(Undo::refused)
+                .orElse(checked);
     }
 
     /**

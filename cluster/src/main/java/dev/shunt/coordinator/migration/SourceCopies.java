@@ -26,10 +26,16 @@ import java.util.TreeSet;
  * new one goes ahead then, and shows its source's state. So does all of a first graph, as its origins are often set up after it.
  *
  * @param awaited the copies that sources are making
+ * @param required what the preparation gives to the sources that a live view waits for
  */
 record SourceCopies(
-        List<Copy> awaited, Optional<PlanRequest> preparation, List<Blocker> blockers, Optional<String> refusal) {
-    static final SourceCopies NONE = new SourceCopies(List.of(), Optional.empty(), List.of(), Optional.empty());
+        List<Copy> awaited,
+        Optional<PlanRequest> preparation,
+        List<Preparation.Addition> required,
+        List<Blocker> blockers,
+        Optional<String> refusal) {
+    static final SourceCopies NONE =
+            new SourceCopies(List.of(), Optional.empty(), List.of(), List.of(), Optional.empty());
 
     static SourceCopies of(PlannedChange planned, PlanRequest request, GraphVersion live, SourceHost sources) {
         var before = new Declarations(sources.declared(), Map.of());
@@ -43,6 +49,7 @@ record SourceCopies(
                 .forEach((table, source) -> followed.put(storeOf(table, live.catalog()), source));
         var awaited = new ArrayList<Copy>();
         var toPrepare = new TreeSet<String>();
+        var awaitedByLiveViews = new TreeSet<String>();
         var blockers = new ArrayList<Blocker>();
         GraphVersion next = planned.plan().next();
         for (var entry : sourceByTable(after, next.catalog()).entrySet()) {
@@ -66,6 +73,9 @@ record SourceCopies(
                             .map(stop ->
                                     "the source is stopped: %s. Mend that, with the views as they are live, and apply this again"
                                             .formatted(((FirstCopy.Stopped) stop).why()));
+            if (!readers.isEmpty()) {
+                awaitedByLiveViews.add(source);
+            }
             if (obstacle.isPresent() && !readers.isEmpty()) {
                 return refusing("%s would read %s before source %s has copied it, as %s.\nThe views were not changed."
                         .formatted(readers.first(), table, source, obstacle.get()));
@@ -85,12 +95,25 @@ record SourceCopies(
         return new SourceCopies(
                 awaited,
                 toPrepare.isEmpty() ? Optional.empty() : Optional.of(preparation.requestFor(toPrepare)),
+                toPrepare.stream()
+                        .filter(awaitedByLiveViews::contains)
+                        .map(preparation::additionTo)
+                        .toList(),
                 blockers,
                 Optional.empty());
     }
 
+    /** A table that cannot be copied would halt all its source, and stay after the change has been refused. Blocks while it asks. */
+    Optional<String> refusalByOrigins(SourceHost sources) {
+        return required.stream()
+                .flatMap(added -> sources.obstacleToCopying(added.source(), added.spec(), added.tables()).stream()
+                        .map(why -> "Source %s cannot copy what it is to follow: %s.\nNothing was changed."
+                                .formatted(added.source(), why)))
+                .findFirst();
+    }
+
     private static SourceCopies refusing(String why) {
-        return new SourceCopies(List.of(), Optional.empty(), List.of(), Optional.of(why));
+        return new SourceCopies(List.of(), Optional.empty(), List.of(), List.of(), Optional.of(why));
     }
 
     private static Map<String, String> sourceByTable(Declarations declarations, Catalog catalog) {

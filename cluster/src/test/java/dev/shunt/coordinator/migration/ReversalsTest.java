@@ -21,7 +21,8 @@ class ReversalsTest {
         GraphVersion prior = after(GraphVersion.EMPTY, table);
         GraphVersion live = after(prior, table + "CREATE VIEW ids AS SELECT id FROM sales;");
 
-        assertThat(Reversals.of(journal(prior, live), Optional.empty()).edits())
+        assertThat(Reversals.of(journal(prior, live), Optional.empty(), List.of())
+                        .edits())
                 .extracting(DefinitionEdit::name)
                 .containsExactly("ids");
     }

@@ -13,9 +13,13 @@ import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
 import org.apache.kafka.common.KafkaException;
 import org.apache.kafka.common.TopicPartition;
+import org.apache.kafka.common.errors.AuthorizationException;
 import org.apache.kafka.common.errors.InterruptException;
+import org.apache.kafka.common.errors.InvalidTopicException;
 import org.apache.kafka.common.errors.RetriableException;
 
 /**
@@ -85,6 +89,25 @@ public final class KafkaReader {
                 var _ = clients.consumer().poll(POLL);
             }
         });
+    }
+
+    /** Names a topic for which a run would wait, if the brokers can be asked. A connector makes a topic only for a table's first row. */
+    public static Optional<String> findLackingTopic(SourceSpec.Kafka spec, String source, List<String> topics) {
+        if (!spec.followsOnlyTopics()) {
+            return Optional.empty();
+        }
+        try (var admin = new TopicAdmin(Consumers.openAdmin(spec, source + "-check"))) {
+            Set<String> found = admin.describeExisting(Set.copyOf(topics)).keySet();
+            return topics.stream()
+                    .filter(topic -> !found.contains(topic))
+                    .findFirst()
+                    .map(topic -> "Kafka has no topic " + topic);
+        } catch (AuthorizationException | InvalidTopicException e) {
+            return Optional.of("Kafka: " + e.getMessage());
+        } catch (KafkaException | Halt _) {
+            // The source will say why it cannot ask.
+            return Optional.empty();
+        }
     }
 
     /** Whether the topic of the table with this {@link Target#id} has once been read to its end. */

@@ -1,6 +1,8 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.sources.postgres.Position.Copy;
 import dev.shunt.sources.sink.ColumnMatcher;
 import dev.shunt.sources.sink.FillPace;
@@ -73,8 +75,7 @@ public final class PostgresReader {
                     sink, rejected, position, origins, gaps, fills, confirmed, copies ? position.furthestLsn() : 0);
             new ChangeStream(server, sink, position, origins, changes, gaps, fills, stop).follow(confirmed);
         } catch (SQLException e) {
-            String why = "PostgreSQL: " + e.getMessage();
-            throw Connections.mayPass(e) ? Halt.retrying(why) : Halt.stopped(why);
+            throw haltFor(e);
         }
     }
 
@@ -101,6 +102,27 @@ public final class PostgresReader {
             // The source will say why it cannot ask, and looks at the columns once it can.
         }
         return Optional.empty();
+    }
+
+    /** Says why a run would stop before it copies these tables, if the server can be asked. */
+    public static Optional<String> findObstacle(SourceSpec spec, List<Catalog.Writable> tables) {
+        try (var server = new Server(spec.postgres().orElseThrow())) {
+            for (Catalog.Writable table : tables) {
+                var _ = Origin.find(server, spec.tables().get(table.definition().name()), new Target(table, spec));
+            }
+            return Optional.empty();
+        } catch (SQLException e) {
+            return Optional.of(haltFor(e))
+                    .filter(halt -> halt.state() == State.STOPPED)
+                    .map(Halt::getMessage);
+        } catch (Halt halt) {
+            return Optional.of(halt.getMessage()).filter(_ -> halt.state() == State.STOPPED);
+        }
+    }
+
+    private static Halt haltFor(SQLException trouble) {
+        String why = "PostgreSQL: " + trouble.getMessage();
+        return Connections.mayPass(trouble) ? Halt.retrying(why) : Halt.stopped(why);
     }
 
     /** Drops the slot of a position that has been given up, and says how that went. */
