@@ -11,6 +11,7 @@ To see why Shunt is as it is, start with [one log](one-log-for-all-writes.md), [
 The rest are by subject. An entry that later work has overtaken says so under its title.
 
 ## Testing and measuring
+- [What the changes since `f18330ba` gain and cost, and what waits on branches](gains-since-f18330ba.md)
 - [Guarding a change's cost by its counts, and each change's least work](counting-rows.md)
 - [The baseline](baseline.md)
 - [Auditing the promises from outside](promise-audit.md)

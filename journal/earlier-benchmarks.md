@@ -504,3 +504,38 @@ The clients used only nodes that stayed up. The lag of 10.5 s breaks the promise
 Such moves now wait for the copies, which has not been run at this size.
 
 In all four runs the totals and the invariants were right, and no read failed. `verify --sample 0.1%` was given 70-80 s after the first three. It found right the 234 views of `larkspur` and the two of `parcels` that it finished.
+
+## Just before `f18330ba`
+Five nodes and three replicas on one machine of 32 cores and 128 GiB, with 20M rows and 60,000 changes a second. Each workload ran three times, with new rows and no warm-up,
+alternating with `b213ac10`. [The journal](cost-of-the-fixes.md) compares the two.
+No change was refused, no read failed and no invariant broke; contents were not compared. The first run of `parcels` had a busy host.
+
+```
+./shunt bench --workload examples/parcels --nodes 5 --rows 20000000 --rate 60000
+./shunt bench --workload examples/larkspur --nodes 5 --rows 20000000 --rate 60000
+```
+
+| | [`parcels` at `84b1a0e7`](../docs/results/parcels-20M-b213ac10-and-84b1a0e7.txt) | [`larkspur` at `b433d44a`](../docs/results/larkspur-20M-b213ac10-and-b433d44a.txt) | Target | |
+|---|--:|--:|--:|---|
+| All changes (12 and 14), s | 22.97, 21.85, 21.74 | 10.94, 10.70, 10.73 | | |
+| Change 05, s | 4.93, 4.89, 4.74 | | | |
+| Change 06, s | 3.23, 2.97, 2.91 | | | |
+| Change 11, s | 5.97, 5.71, 5.57 | | | |
+| Change 01, metadata, s | 0.38, 0.34, 0.39 | | 0.5 | reached |
+| First build, s | 15.1, 10.5, 9.7 | 9.7, 9.5, 10.6 | | |
+| Load, s | 9.7, 8.2, 7.3 | 8.0, 7.8, 8.9 | 4 | **missed** |
+| Changes/s during the changes | 59,993, 59,999, 60,008 | 59,992, 60,048, 60,013 | 59,400 | reached |
+| The lowest in 10 s | 58,388, 58,350, 58,125 | 58,725, 58,650, 58,800 | 57,000 | reached |
+| Lag during the changes, p99, s | 1.58, 1.50, 1.44 | 0.85, 0.77, 0.82 | 1 | **missed** by `parcels` |
+| The worst lag, s | 1.84, 1.70, 1.62 | 1.03, 0.89, 0.99 | 3 | reached |
+| Acknowledgement, steady, p50, ms | 10.8, 11.2, 10.6 | 12.0, 12.3, 12.4 | 8 | **missed** |
+| Acknowledgement, steady, p99, ms | 46, 51, 47 | 46, 49, 53 | | |
+| Acknowledgement during the changes, p99, ms | 202, 227, 225 | 174, 181, 174 | 100 | **missed** |
+| Point read during the changes, p99, ms | 82, 87, 86 | 35, 28, 31 | | |
+| Steady CPU, cores | 8.2, 8.4, 8.0 | 7.9, 8.4, 8.3 | 6 | **missed** |
+| Peak disk, GiB | 5.6, 5.6, 5.6 | 2.7, 2.8, 2.7 | 6 | reached |
+| Peak resident memory, GiB | 5.6, 5.6, 5.6 | 4.7, 4.5, 4.4 | | |
+| Migrations of over 3 s within a factor of 2 of their estimate | 7 of 9 | 3 of 3 | 9 of 10 | **missed** by `parcels` |
+| Bounds passed | 0 | 0 | 0 | reached |
+
+The estimates that missed are the first builds', which were nearly three times too high. Of the steady cores of `parcels`, epochs take 3.4, the log 1.2 and the JIT 1.0.

@@ -17,8 +17,6 @@ None of these has a test that is expected to fail, but for D3, K49, K54 and a pa
 | K16, K17, D3, O1 | What happened under `b213ac10`, or what no survivor knows, was never recorded. A sole node whose disk is too full for a snapshot can still need its backup |
 | K49, K53 | A node on loopback is not checked; demanding that broke programs that give only a password, and was undone. Behind a proxy, a client can delay first logins |
 | The pool | The node's own work [is outside the pool](../one-memory-pool.md) |
-| O4-1 | [Fixed](old-literal-outlived-the-upgrade.md), but for the time until the cluster's own migration has swapped. No test |
-| L2-3 | [Unguarded below level 5](unready-hold-shows-live-rows.md) |
 
 ### The rest
 | Bugs | State |

@@ -11,4 +11,4 @@ In `b213ac10` the same happens while a hold is built again.
 
 **Test.** `HeavyWriteIT.aHoldThatIsBehindShowsNoLiveRowsBesideAnother`.
 
-**Cost.** One component of `Frontier`, from feature level 5 on. Until an upgrade is finished, only `diff` is guarded.
+**Cost.** One component of `Frontier`.
