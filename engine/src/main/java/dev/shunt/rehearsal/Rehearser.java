@@ -56,6 +56,7 @@ public final class Rehearser {
     private final List<ViewDefinition> affected;
     private final Excerpt excerpt;
     private final Set<String> compared = ConcurrentHashMap.newKeySet();
+    private final Set<String> reachedBySearch = ConcurrentHashMap.newKeySet();
 
     /** Also those that were found while another run used up the time. */
     private final Queue<RehearsalOutcome.Failed> failures = new ConcurrentLinkedQueue<>();
@@ -75,6 +76,14 @@ public final class Rehearser {
         return affected.stream()
                 .map(ViewDefinition::name)
                 .filter(view -> !compared.contains(view))
+                .toList();
+    }
+
+    /** The views that only a search for rows has reached. Those rows are few, and miss mistakes that only rare values show. */
+    public List<String> sought() {
+        return affected.stream()
+                .map(ViewDefinition::name)
+                .filter(view -> compared.contains(view) && reachedBySearch.contains(view))
                 .toList();
     }
 
@@ -135,7 +144,12 @@ public final class Rehearser {
             var equal = new HashSet<String>();
             Optional<RehearsalOutcome.Failed> failed =
                     new RehearsalRun(live, plan.next(), part, rows, equal).runOn(found);
-            equal.stream().filter(view -> search.isTelling(view, found)).forEach(compared::add);
+            for (String view : equal) {
+                if (!compared.contains(view) && search.isTelling(view, found)) {
+                    reachedBySearch.add(view);
+                    compared.add(view);
+                }
+            }
             return failed;
         } catch (CompletionException | BackgroundGuard.Overrun failure) {
             LOG.debug("could not rehearse with the rows that were found", failure);

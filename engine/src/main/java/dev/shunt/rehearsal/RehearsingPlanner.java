@@ -39,7 +39,8 @@ public final class RehearsingPlanner {
      */
     public record Rehearsed(Optional<Plan> safer, List<String> unreached) {}
 
-    public record Verdict(Optional<WrongView> failure, List<String> unreached) {}
+    /** @param sought as in {@link Rehearser#sought} */
+    public record Verdict(Optional<WrongView> failure, List<String> unreached, List<String> sought) {}
 
     private final Planner planner;
     private final GraphVersion live;
@@ -77,14 +78,15 @@ public final class RehearsingPlanner {
         var rehearser = new Rehearser(live, plan, planner.read(plan.next().sources()));
         if (!(rehearser.rehearse(plan.work().isEmpty() ? LIMIT_WITHOUT_WORK : LIMIT, built)
                 instanceof RehearsalOutcome.Failed failed)) {
-            return new Verdict(Optional.empty(), rehearser.unreached());
+            return new Verdict(Optional.empty(), rehearser.unreached(), rehearser.sought());
         }
         LOG.error(
                 "A rehearsal found a bug in the planner. Please report it with this script, after which {} is wrong: {}\n{}",
                 failed.view(),
                 failed.problem(),
                 failed.reproduction());
-        return new Verdict(Optional.of(new WrongView(failed.view(), failed.problem())), rehearser.unreached());
+        return new Verdict(
+                Optional.of(new WrongView(failed.view(), failed.problem())), rehearser.unreached(), List.of());
     }
 
     /** For a plan that has failed its rehearsal. */

@@ -73,6 +73,13 @@ public final class LateRehearsals {
                 : Optional.of(running.migration().unrehearsed().orElse(List.of()));
     }
 
+    /** The views that only its rehearsal's search has reached. The log does not keep them for one that was rehearsed before it began. */
+    List<String> sought(RunningMigration running) {
+        return Optional.ofNullable(verdicts.get(PlanId.of(running)))
+                .map(Verdict::sought)
+                .orElse(List.of());
+    }
+
     void review(Journal journal) {
         verdicts.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
         hurryThoseAwaited(journal);

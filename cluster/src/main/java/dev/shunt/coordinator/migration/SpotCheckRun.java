@@ -39,12 +39,14 @@ import org.slf4j.LoggerFactory;
  * One attempt to compare a migration's unrehearsed views, at one point. All are tried within a number of rows. Those that
  * need more then have their inputs scanned, one view at a time. See journal/spot-checks.md.
  *
+ * @param sought further views, which a rehearsal has compared on few rows. They are only tried within that number
  * @param afterFailover whether the shards have only just begun to serve again, and so answer slowly
  */
 record SpotCheckRun(
         Journal journal,
         RunningMigration running,
         List<String> names,
+        List<String> sought,
         Planner planner,
         VersionReader reader,
         boolean afterFailover,
@@ -72,20 +74,25 @@ record SpotCheckRun(
                         : !migration.needsFilling() || epoch.filled().contains(migration.id()));
     }
 
+    List<String> allNames() {
+        return Stream.concat(names.stream(), sought.stream()).toList();
+    }
+
     /** Blocks. Throws if the point was lost before any difference was found. */
     Result check() {
         long start = System.nanoTime();
 
         GraphVersion next = journal.versionAfter(running);
+        List<String> all = allNames();
         List<ViewDefinition> views = planner.read(next.sources()).views().stream()
-                .filter(view -> names.contains(view.name()))
-                .sorted(Comparator.comparingInt(view -> names.indexOf(view.name())))
+                .filter(view -> all.contains(view.name()))
+                .sorted(Comparator.comparingInt(view -> all.indexOf(view.name())))
                 .toList();
         var outcomes = new ConcurrentHashMap<String, SpotCheck.Outcome>();
         try (Snapshot snapshot = reader.read(next, this::canRead)
                 .orElseThrow(() -> new SqlException(SqlState.SERIALIZATION_FAILURE, "the cluster has moved on"))) {
             Optional<Throwable> trouble = compare(views, next, snapshot, outcomes);
-            Optional<String> difference = names.stream()
+            Optional<String> difference = all.stream()
                     .flatMap(view -> inWords(view, outcomes.get(view)))
                     .findFirst();
             if (difference.isEmpty() && trouble.isPresent()) {
@@ -116,7 +123,10 @@ record SpotCheckRun(
         return compareEach(views, check::compareQuickly, VIEWS_AT_ONCE, time, outcomes)
                 .or(() -> {
                     Duration left = timeForScans(time).minusNanos(System.nanoTime() - start);
-                    return compareEach(views, check::compare, 1, left, outcomes);
+                    List<ViewDefinition> unrehearsed = views.stream()
+                            .filter(view -> names.contains(view.name()))
+                            .toList();
+                    return compareEach(unrehearsed, check::compare, 1, left, outcomes);
                 });
     }
 

@@ -65,7 +65,9 @@ public final class SpotChecks {
     boolean lets(RunningMigration running) {
         return rehearsals
                 .unreached(running)
-                .filter(views -> views.isEmpty() || !needsCheck(running) || passed.contains(PlanId.of(running)))
+                .filter(views -> (views.isEmpty() && rehearsals.sought(running).isEmpty())
+                        || !needsCheck(running)
+                        || passed.contains(PlanId.of(running)))
                 .isPresent();
     }
 
@@ -111,6 +113,7 @@ public final class SpotChecks {
                     journal,
                     running,
                     views.get(),
+                    rehearsals.sought(running),
                     planner,
                     reader.orElseThrow(),
                     serving && waitingSince.containsKey(plan),
@@ -169,7 +172,7 @@ public final class SpotChecks {
             differences.put(
                     plan,
                     "reading the new %s keeps failing: %s. This is a bug in Shunt; please report it"
-                            .formatted(String.join(", ", run.names()), failure));
+                            .formatted(String.join(", ", run.allNames()), failure));
         }
     }
 
