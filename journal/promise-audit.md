@@ -1196,10 +1196,23 @@ We added what lay behind the most lost data and wrong answers. Each ran on three
 At c87291b4, with that bug fixed and seed 52713, `rolling`, `quitters`, `statements`, `team`, `self_check`, `late_sources` and `given_up_copy` held.
 
 ## 2027-01-09: all of it at 1779c55a
-This is the last commit that changes behaviour. Seed 77031, seven at a time with nothing else running, at a load of up to 125. **49 of 51 held, one was judged broken, and one missed a part of its case.**
+Seed 77031, seven at a time with nothing else running, at a load of up to 125. **49 of 51 held, one was judged broken, and one missed a part of its case.**
 In 85,860 transactions, 89,193 reads and 962 changes, no answer was wrong and no write was lost. The worst lag was 7.7 s, and the worst wait to write 6.2 s. None was run again.
 
 | | Scenario | What happened | Cause |
 |---|---|---|---|
 | (co) | `sink`, **P6** | After a pause of the coordinator, 97,009 rows were read again for a view whose backfill a checkpoint had | We think that the judge is wrong. It takes a ranking to have one backfill, but a changelog adds a second. The view read 272,264 rows, where the like changes around it read 176,000 to 199,000, so the excess is that of the second alone, which was 0.3 s old and not saved. We left the judge as it is, as the allowance for two backfills would be less strict |
 | (cp) | `large_faults` | One fault came after its `COPY` had been applied. All that was judged held | Its aim |
+
+## 2027-01-10: all of it at bc380320
+Seed 31417, six at a time beside builds, at a load of up to 112. **50 of 51 held, and one was judged broken.**
+In 93,317 transactions, 105,799 reads and 686 changes, no answer was wrong and no write was lost. The worst lag was 9.4 s, and the worst wait to write 8.8 s, both in `damage`. None was run again.
+
+| | Scenario | What happened | Cause |
+|---|---|---|---|
+| (cq) | `elections`, **P6** | The coordinator was killed about 0.6 s into a rebuild of a ranking without a changelog. A checkpoint held the ranking's 92,154 rows, and none of the rows read. The next generation read all 96,618 again, and wrote about 200 | Not traced. As the ranking was not written again, a second backfill may have shared its pass. So a changelog may not be the only cause of what (co) and J3 showed |
+
+At the same commit the referee with `--faults` gave 0 wrong and 0 short on `larkspur` and `parcels`, once each.
+
+Three later changes of behaviour have only their tests: the rehearsal's copies, the bounded spot check of a view that only the rehearsal's search reached,
+and the refusals of a revert to a table that is no longer followed and of a table that its origin lacks.
