@@ -1216,3 +1216,6 @@ At the same commit the referee with `--faults` gave 0 wrong and 0 short on `lark
 
 Three later changes of behaviour have only their tests: the rehearsal's copies, the bounded spot check of a view that only the rehearsal's search reached,
 and the refusals of a revert to a table that is no longer followed and of a table that its origin lacks.
+
+One run of `PromisesIT` at b7dc64b0 blamed a view that stopped below a rebuilt one, as its class was `metadata`. The plan had said that it stops, in its reason, as `f18330ba` does too.
+The judge now accepts that reason, in the view's own entry only. Whoever read the failure also changed the judge.

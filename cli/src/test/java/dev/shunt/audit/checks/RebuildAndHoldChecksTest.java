@@ -181,6 +181,19 @@ class RebuildAndHoldChecksTest extends HonestHistory {
     }
 
     @Test
+    void letsAViewOfAnotherClassStopOnlyIfItsOwnReasonSaysSo() {
+        String entry = "{\"name\":\"%s\",\"class\":\"metadata\",\"reason\":\"%s\"}";
+        String stops = "it stops meanwhile, with the view above it that is rebuilt";
+        events.set(1, rebuildWithNothingToChange(2));
+        events.add(journal("\"id\":2,\"tables\":[" + entry.formatted("daily", stops) + "]"));
+        assertThat(broken()).isEmpty();
+
+        String ofAnother = entry.formatted("daily", "it has the same rows") + "," + entry.formatted("leaders", stops);
+        events.set(events.size() - 1, journal("\"id\":2,\"tables\":[" + ofAnother + "]"));
+        assertStopped("not listed as a rebuild");
+    }
+
+    @Test
     void findsARefusalThatStoppedViews() {
         events.set(1, rebuild(3, OLD, 1));
         assertThat(broken()).contains(Promise.STOPPED_VIEWS);

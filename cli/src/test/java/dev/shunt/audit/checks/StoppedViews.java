@@ -73,7 +73,7 @@ final class StoppedViews {
 
     private void checkAgainst(Command rebuild, StoppedRead read) {
         for (Probe probe : read.answers().keySet()) {
-            if (!listsAsRebuilt(rebuild, probe.relation())) {
+            if (!listsAsStopped(rebuild, probe.relation())) {
                 add(read, "was warned of " + probe + ", which is not listed as a rebuild in " + rebuild);
             }
         }
@@ -96,8 +96,9 @@ final class StoppedViews {
                 .findFirst();
     }
 
-    private boolean listsAsRebuilt(Command rebuild, String view) {
-        return Pattern.compile("\"name\":\"" + view + "\",[^}]*\"class\":\"rebuild\"")
+    /** A view below a rebuilt one keeps the class of its own work, and its reason says that it stops. */
+    private boolean listsAsStopped(Command rebuild, String view) {
+        return Pattern.compile("\"name\":\"" + view + "\",[^}]*(\"class\":\"rebuild\"|it stops meanwhile)")
                 .matcher(planOf(rebuild))
                 .find();
     }
