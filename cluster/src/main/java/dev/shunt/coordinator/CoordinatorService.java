@@ -67,8 +67,9 @@ public final class CoordinatorService implements Ledger.Leadership {
             SourceHost sources,
             SinkHost sinks,
             KeyReader keyReader) {
+        var planner = new Planner(() -> ledger.state().shape().orElse(shape).featureLevel());
         surroundings = new Surroundings(
-                loop, transport, log, ledger, shape, limits, new Planner(), background, sources, sinks, keyReader);
+                loop, transport, log, ledger, shape, limits, planner, background, sources, sinks, keyReader);
         transport.serveDirectly(ToCoordinator.WRITE, (_, part) -> write(part, Optional.empty()));
         transport.serveDirectly(
                 ToCoordinator.LEASED_WRITE, (_, leased) -> write(leased.part(), Optional.of(leased.lease())));

@@ -30,6 +30,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.function.IntSupplier;
 
 /** Plans changes to the graph. A plan depends only on the arguments, but for the time at which a new clock starts. Safe from any thread. */
 public final class Planner {
@@ -42,8 +43,14 @@ public final class Planner {
 
     private record Prepared(GraphVersion version, LiveState state) {}
 
+    /** For a cluster whose nodes all run this release. */
     public Planner() {
         this(new GraphReader(), new GraphNormalizer(), Precautions.NONE);
+    }
+
+    /** @param featureLevel the cluster's, which may rise. Where a newer kind of store would only be faster, a plan does without it */
+    public Planner(IntSupplier featureLevel) {
+        this(new GraphReader(), new GraphNormalizer(featureLevel), Precautions.NONE);
     }
 
     private Planner(GraphReader reader, GraphNormalizer normalizer, Precautions precautions) {
@@ -205,13 +212,13 @@ public final class Planner {
     }
 
     /** Seldom needed, and so not remembered. */
-    private static List<NormalView> formsOf(GraphVersion live, SharedGroups sharing) {
+    private List<NormalView> formsOf(GraphVersion live, SharedGroups sharing) {
         try {
             Graph graph = new GraphReader().read(live.sources());
             // The planner of that time may have seen no need for the clock.
             return graph.tables().stream()
                             .allMatch(table -> live.catalog().tables().containsKey(table.name()))
-                    ? new GraphNormalizer()
+                    ? new GraphNormalizer(normalizer::featureLevel)
                             .normalize(
                                     live.catalog().tables(),
                                     graph.views(),

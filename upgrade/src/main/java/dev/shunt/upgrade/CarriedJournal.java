@@ -28,6 +28,7 @@ import dev.shunt.planner.Planner;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.DefinitionText;
 import dev.shunt.sql.text.GraphText;
+import dev.shunt.topology.Format;
 import dev.shunt.upgrade.released.ReleasedGraph;
 import dev.shunt.upgrade.released.ReleasedState;
 import dev.shunt.upgrade.released.UnfinishedMigration;
@@ -56,7 +57,7 @@ final class CarriedJournal {
     Journal journal() {
         List<SourceFile> written = OldRecords.files(old.live().sources());
         MisreadSql.Rewritten text = mend(written);
-        Plan plan = new Planner()
+        Plan plan = new Planner(() -> Format.FIRST_FEATURE_LEVEL)
                 .planOver(
                         OldRecords.tables(old.live()), text.graph(), old.live().number(), old.firstFreeNumber());
         var ended = new ArrayList<>(

@@ -14,6 +14,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.IntSupplier;
 
 /**
  * Brings a graph to the normal form, in time that is linear in its size. An instance remembers the last graph, so that an
@@ -26,6 +27,8 @@ public final class GraphNormalizer {
     static final int MOST_BRANCHES = 64;
     private static final int LARGEST_TERM = 400;
 
+    private final IntSupplier featureLevel;
+    private int levelOfForms;
     private Map<Catalog.Writable, NormalRelation> tableBlocks = Map.of();
     private Map<String, Derived> derivedViews = Map.of();
 
@@ -49,6 +52,20 @@ public final class GraphNormalizer {
         }
     }
 
+    /** For a cluster whose nodes all run this release. */
+    public GraphNormalizer() {
+        this(() -> Integer.MAX_VALUE);
+    }
+
+    /** @param featureLevel the cluster's, which may rise. No form needs anything newer */
+    public GraphNormalizer(IntSupplier featureLevel) {
+        this.featureLevel = featureLevel;
+    }
+
+    public int featureLevel() {
+        return featureLevel.getAsInt();
+    }
+
     /** Each view must come after those that it reads. No rewrite reaches into the inputs of those {@code asWritten}. */
     public synchronized List<NormalView> normalize(
             Map<String, Catalog.Writable> tables,
@@ -56,6 +73,11 @@ public final class GraphNormalizer {
             SharedGroups sharedGroups,
             RankingPrecedent rankings,
             Set<String> asWritten) {
+        int level = featureLevel();
+        if (level != levelOfForms) {
+            levelOfForms = level;
+            derivedViews = Map.of();
+        }
         var readable = new HashMap<String, NormalRelation>();
         var blocks = new HashMap<Catalog.Writable, NormalRelation>();
         tables.forEach((name, table) -> {
