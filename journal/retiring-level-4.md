@@ -24,4 +24,5 @@ before that computes; or a new one does, and raises the level before all else, w
 
 ## What an independent test (model-run) found
 While `SELECT` gave `55000`, a new `SUBSCRIBE` got a snapshot with the literal's old meaning. It is now refused too. That was checked on real processes, from a folder of `b213ac10`, and has no test in CI.
-In that run, one of 28 tries still got the old rows: it came between the swap and the changelog's next stamp. Its mark named the old version, as after any swap, and we left that.
+In that run, one of 28 tries still got the old rows: it came between the swap and the changelog's next stamp. Its mark named the old version, as after any swap.
+So a snapshot now waits for a stamp of the live version, after every swap, and a swap asks for one at once (`SubscribeIT.aSnapshotJustAfterASwapIsOfTheNewDefinition`).

@@ -199,6 +199,20 @@ class SubscribeIT {
     }
 
     @Test
+    void aSnapshotJustAfterASwapIsOfTheNewDefinition() throws Exception {
+        define("swapped", "1 hour", "SELECT n FROM swapped_rows");
+        write("INSERT INTO swapped_rows VALUES (1, 10)");
+        write("FLUSH");
+        for (int added = 1; added <= 5; added++) {
+            define("swapped", "1 hour", "SELECT n + %d AS n FROM swapped_rows".formatted(added));
+            var mirror = new Mirror();
+            try (Connection cursor = mirror.subscribe(added % 3, "swapped")) {
+                assertThat(mirror.catchUp(cursor, "swapped")).containsExactly("+" + (10 + added));
+            }
+        }
+    }
+
+    @Test
     void theChangesOfAFailingViewWaitUntilItIsMended() throws Exception {
         define("failing", "1 hour", "SELECT id, 100 / n AS share FROM failing_rows");
         var mirror = new Mirror();

@@ -136,6 +136,11 @@ final class ClusterChangelog implements Changelog {
     }
 
     @Override
+    public long liveVersion() {
+        return snapshot.frontier().publication().version();
+    }
+
+    @Override
     public Optional<String> obstacle() {
         String view = output.view();
         Catalog.Readable readable = snapshot.catalog().relations().get(view);

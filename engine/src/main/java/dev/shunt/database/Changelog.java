@@ -17,6 +17,9 @@ public interface Changelog extends AutoCloseable {
         return Optional.empty();
     }
 
+    /** The version of the graph that reads see. Just after a swap, the newest position is still of the one before. */
+    long liveVersion();
+
     /** Why it stands still, if it does. */
     Optional<String> obstacle();
 

@@ -272,7 +272,7 @@ public final class Subscription implements AutoCloseable {
                                 .formatted(view));
             }
             Optional<Bookmark> after = Optional.ofNullable(bookmark).map(Bookmark::parse);
-            bounds = boundsOf(log);
+            bounds = boundsOf(log).filter(some -> after.isPresent() || canGiveSnapshot(log, some));
             if (bounds.isPresent()) {
                 admit(after, bounds.get());
                 openInTurn(log, after);
@@ -285,6 +285,11 @@ public final class Subscription implements AutoCloseable {
         if (bounds.isEmpty()) {
             await(news, HEARTBEAT);
         }
+    }
+
+    /** A snapshot is of the definition that SELECT gives, unless the changelog stands still and so says why. */
+    private static boolean canGiveSnapshot(Changelog log, Changelog.Bounds bounds) {
+        return bounds.newest().version() >= log.liveVersion() || log.obstacle().isPresent();
     }
 
     /** It gives up after a second, so that no epoch stays pinned. */

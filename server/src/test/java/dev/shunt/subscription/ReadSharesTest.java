@@ -150,6 +150,11 @@ class ReadSharesTest {
         }
 
         @Override
+        public long liveVersion() {
+            return NEWEST.version();
+        }
+
+        @Override
         public Optional<String> obstacle() {
             return Optional.empty();
         }

@@ -18,7 +18,6 @@ import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 
@@ -60,7 +59,9 @@ final class Stamper {
         List<Store.Output> outputs = live.dataflow().outputs();
         epochEndedAt = term.loop().now();
         if (position == null || position.version() != live.number()) {
-            findReaders(live);
+            readers = readersIn(live);
+            // A new subscriber waits for a stamp of this version, and a new grantee for one that lists them.
+            unchanged.clear();
         }
         position = new ChangePosition(live.number(), work.writes().end().position());
         unchanged.removeIf(output ->
@@ -87,15 +88,13 @@ final class Stamper {
                 .toList();
     }
 
-    /** A new grantee can subscribe only once a stamp lists them. */
-    private void findReaders(GraphVersion live) {
-        var next = new LinkedHashMap<StoreId, List<String>>();
+    private static Map<StoreId, List<String>> readersIn(GraphVersion live) {
+        var readers = new LinkedHashMap<StoreId, List<String>>();
         live.dataflow()
                 .outputs()
-                .forEach(output -> next.put(output.id(), live.catalog().grants().readersOf(output.view())));
-        next.values().removeIf(List::isEmpty);
-        unchanged.removeIf(output -> !Objects.equals(next.get(output), readers.get(output)));
-        readers = next;
+                .forEach(output -> readers.put(output.id(), live.catalog().grants().readersOf(output.view())));
+        readers.values().removeIf(List::isEmpty);
+        return readers;
     }
 
     boolean wantsACheckpoint() {
