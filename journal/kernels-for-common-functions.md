@@ -35,5 +35,23 @@ An operand that has kernels all the way down is still computed for all rows, as 
 | `ts + i * INTERVAL '1 minute'` | 85 | 3 | 96 | 5 |
 | `extract(hour FROM ts) IN (7, 19)` | 65 | 10 | 41 | 5 |
 
-A `CASE` of mixed scales is no faster than the row evaluator (27 ns), as it builds its result twice. Text functions, a quotient that nothing rounds, and intervals as values still go
+A `CASE` of mixed scales is no faster than the row evaluator (27 ns), as it builds its result twice. Most text functions, a quotient that nothing rounds, and intervals as values still go
 row by row, once for each distinct value if they have one input.
+
+## Doubles, keys and JSONB
+The profile of `mobile-usage` had `sqrt`, `trunc`, a cast to `INT`, an integer's text and `||` in the row evaluator, at 6-15% of a backfill. dbt's surrogate keys add `md5`.
+
+- **Every function of one double** shares one kernel, which calls the row evaluator's own operation. So nothing is written twice.
+- **`||`, `concat`, `concat_ws`, `md5`, an integer's text and comparisons** work on UTF-8 bytes. They stay "dear", so a row that does not reach one does not compute it.
+- **JSONB needed no kernel.** Each read built a `TreeMap`, whose comparator encodes both keys, and each write walked it again, also in a merge or a shuffle. An array or object now stays in its stored bytes, as long ones did already, and `->` looks for its key there.
+
+| ns a row, best of ten, on busy cores | Before | After |
+|---|--:|--:|
+| `trunc(10800 * sqrt(l))::int`; its check | 147; 101 | 9; 10 |
+| `'pgw02/' \|\| l` | 44 | 30, and the result need not be encoded |
+| `md5(i \|\| '-' \|\| l)`; its check | 300; 312 | 159; 50 |
+| A JSONB of 8 members: read and written again | 1,738 | 78 |
+| Read and hashed | 1,051 | 59 |
+| Read, and asked `->> 'campaign'`, its last key | 1,251 | 399 |
+
+The gain on a whole change was not measured by itself. `LIKE`, `substr`, `split_part`, dates as text and the type `JSON` still go row by row.

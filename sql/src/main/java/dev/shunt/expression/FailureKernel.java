@@ -110,6 +110,7 @@ final class FailureKernel {
         }
         FunctionDescriptor descriptor = call.function().descriptor();
         return descriptor.failure() != FunctionDescriptor.Failure.NEVER
+                || descriptor.canOutgrowLimit()
                 || descriptor.kernel().isEmpty();
     }
 

@@ -141,18 +141,13 @@ public enum Function {
     /** With two arguments, the result has exactly that scale, so it also restores the scale of a canonical value. */
     ROUND(NumberFunctions.rounding(RoundingMode.HALF_UP, Math::rint)
             .takes("numeric, int -> numeric")
-            .by(NumberFunctions.toScale(RoundingMode.HALF_UP))
-            .inBatches(o -> RoundingKernel.of(o, RoundingMode.HALF_UP))),
+            .by(NumberFunctions.toScale(RoundingMode.HALF_UP))),
     TRUNC(NumberFunctions.rounding(RoundingMode.DOWN, a -> a < 0 ? Math.ceil(a) : Math.floor(a))
             .takes("numeric, int -> numeric")
-            .by(NumberFunctions.toScale(RoundingMode.DOWN))
-            .inBatches(o -> RoundingKernel.of(o, RoundingMode.DOWN))),
-    ABS(NumberFunctions.abs().inBatches(NumberKernels::signed)),
-    CEIL(NumberFunctions.rounding(RoundingMode.CEILING, Math::ceil)
-            .alias("ceiling")
-            .inBatches(o -> RoundingKernel.of(o, RoundingMode.CEILING))),
-    FLOOR(NumberFunctions.rounding(RoundingMode.FLOOR, Math::floor)
-            .inBatches(o -> RoundingKernel.of(o, RoundingMode.FLOOR))),
+            .by(NumberFunctions.toScale(RoundingMode.DOWN))),
+    ABS(NumberFunctions.abs()),
+    CEIL(NumberFunctions.rounding(RoundingMode.CEILING, Math::ceil).alias("ceiling")),
+    FLOOR(NumberFunctions.rounding(RoundingMode.FLOOR, Math::floor)),
     SIGN(NumberFunctions.unary(a -> BigDecimal.valueOf(a.signum()), a -> a > 0 ? 1.0 : a < 0 ? -1.0 : 0.0)
             .neverFails()),
     DIV(function().takes("numeric, numeric -> numeric").by(o -> o.binary(Numerics::wholeQuotient))),
@@ -188,7 +183,7 @@ public enum Function {
     CBRT(NumberFunctions.ofDouble(StrictMath::cbrt).neverFails()),
     WIDTH_BUCKET(NumberFunctions.widthBucket()),
 
-    CONCATENATE(TextFunctions.concatenate().grows()),
+    CONCATENATE(TextFunctions.concatenate().grows().inBatches(TextKernels::concatenate)),
     /** The escape character is the backslash. {@link #LIKE_ESCAPE} converts a pattern that has another. */
     LIKE(PatternFunctions.like("LIKE", "~~", pattern -> new LikePattern(pattern)::matches)),
     ILIKE(PatternFunctions.like("ILIKE", "~~*", LikePattern::ignoringCase)),
@@ -249,8 +244,8 @@ public enum Function {
     BTRIM(TextFunctions.trimming(Texts::trim).alias("trim")),
     LTRIM(TextFunctions.trimming(Texts::trimStart)),
     RTRIM(TextFunctions.trimming(Texts::trimEnd)),
-    CONCAT(TextFunctions.concat().grows()),
-    CONCAT_WS(TextFunctions.concatWithSeparator().grows()),
+    CONCAT(TextFunctions.concat().grows().inBatches(TextKernels::join)),
+    CONCAT_WS(TextFunctions.concatWithSeparator().grows().inBatches(TextKernels::join)),
     SPLIT_PART(function()
             .takes("text, text, int -> text")
             .by(o -> o.ternary(Texts::splitPart))
@@ -266,7 +261,7 @@ public enum Function {
             .takes("text, text, text -> text")
             .by(o -> o.ternary(Texts::translate))
             .neverFails()),
-    MD5(TextFunctions.unary(Texts::md5)),
+    MD5(TextFunctions.unary(Texts::md5).inBatches(TextKernels::md5)),
     ASCII(function()
             .takes("text -> int")
             .by(o -> o.unary((String text) -> text.isEmpty() ? 0L : text.codePointAt(0)))

@@ -5,6 +5,8 @@ import dev.shunt.value.Type;
 import dev.shunt.value.Values;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.KeyOrder;
+import dev.shunt.value.vector.Utf8Results;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vector.Longs;
 import dev.shunt.value.vector.VectorBuilder;
@@ -34,7 +36,8 @@ final class LogicKernels {
         Longs left = Vectors.longsOf(one);
         Longs right = Vectors.longsOf(other);
         if (left == null || right == null) {
-            return compareObjects(outcomes, Vectors.decoded(one, size), other, size);
+            Longs ofBytes = compareBytes(outcomes, one, other, size);
+            return ofBytes != null ? ofBytes : compareObjects(outcomes, Vectors.decoded(one, size), other, size);
         }
         int scale = Math.max(left.form().scale(), right.form().scale());
         long[] first = NumberKernels.rescale(left, scale, size);
@@ -50,6 +53,25 @@ final class LogicKernels {
             results[row] = (outcomes >> (1 + order)) & 1;
         }
         return new Longs(LongForm.BOOLEAN, results, NumberKernels.eitherNull(left, right, size));
+    }
+
+    /** Null unless one is in bytes already, and the other is of short texts too. */
+    private static Longs compareBytes(int outcomes, Vector one, Vector other, int size) {
+        boolean isWorthIt = one instanceof Utf8Vector || other instanceof Utf8Vector;
+        Utf8Vector left = isWorthIt ? Utf8Results.bytesOf(one, size) : null;
+        Utf8Vector right = left == null ? null : Utf8Results.bytesOf(other, size);
+        if (right == null) {
+            return null;
+        }
+        var results = new long[size];
+        var nulls = new boolean[size];
+        boolean anyNull = false;
+        for (int row = 0; row < size; row++) {
+            nulls[row] = left.isNull(row) || right.isNull(row);
+            anyNull |= nulls[row];
+            results[row] = (outcomes >> (1 + Integer.signum(left.compare(row, right)))) & 1;
+        }
+        return new Longs(LongForm.BOOLEAN, results, anyNull ? nulls : null);
     }
 
     /** A column of a few values, such as statuses, meets a constant once for each of them. */

@@ -92,23 +92,30 @@ final class NumberFunctions {
                 .by(o -> o.unary(
                         (Long a) -> a < 0 ? Integers.subtract(0, a, o.type().kind()) : a))
                 .takes("real -> real")
-                .by(o -> o.unary((Real a) -> new Real(Math.abs(a.value()))));
+                .by(o -> o.unary((Real a) -> new Real(Math.abs(a.value()))))
+                .inBatches(o -> o.kind(0) == Kind.DOUBLE ? DoubleKernels.unary(o, Math::abs) : NumberKernels.signed(o));
     }
 
-    static FunctionDescriptor rounding(RoundingMode mode, Operands.Unary<Double> ofDouble) {
-        return unary(a -> Numerics.rescale(a, 0, mode), ofDouble).neverFails();
+    static FunctionDescriptor rounding(RoundingMode mode, DoubleUnaryOperator ofDouble) {
+        return unary(a -> Numerics.rescale(a, 0, mode), ofDouble)
+                .neverFails()
+                .inBatches(
+                        o -> o.kind(0) == Kind.DOUBLE ? DoubleKernels.unary(o, ofDouble) : RoundingKernel.of(o, mode));
     }
 
     static Implementation toScale(RoundingMode mode) {
         return o -> o.binary((BigDecimal a, Long scale) -> Numerics.rescale(a, scale, mode));
     }
 
-    static FunctionDescriptor unary(Operands.Unary<BigDecimal> ofNumeric, Operands.Unary<Double> ofDouble) {
+    static FunctionDescriptor unary(Operands.Unary<BigDecimal> ofNumeric, DoubleUnaryOperator ofDouble) {
         return ofDouble(ofDouble).takes("numeric -> numeric").by(o -> o.unary(ofNumeric));
     }
 
-    static FunctionDescriptor ofDouble(Operands.Unary<Double> operation) {
-        return function().takes("float8 -> float8").by(o -> o.unary(operation));
+    static FunctionDescriptor ofDouble(DoubleUnaryOperator operation) {
+        return function()
+                .takes("float8 -> float8")
+                .by(o -> o.unary((Double a) -> operation.applyAsDouble(a)))
+                .inBatches(o -> o.kind(0) == Kind.DOUBLE ? DoubleKernels.unary(o, operation) : null);
     }
 
     static FunctionDescriptor trigonometric(DoubleUnaryOperator operation) {

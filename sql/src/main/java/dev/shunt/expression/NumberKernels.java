@@ -147,6 +147,15 @@ final class NumberKernels {
     /** CAST, or EXACT_NUMERIC. */
     static Kernel cast(KernelOperands o) {
         Type type = o.call().type();
+        if (type.kind().textual()) {
+            return TextKernels.cast(o);
+        }
+        if (o.kind(0) == Type.Kind.DOUBLE && type.kind().integral()) {
+            return o.unary(0, (value, size) -> {
+                Longs rounded = DoubleKernels.toIntegers(value, size);
+                return rounded == null ? null : within(type, rounded, size);
+            });
+        }
         if (!o.kind(0).integral() && o.kind(0) != Type.Kind.NUMERIC) {
             return TimeKernels.cast(o);
         }

@@ -2,7 +2,7 @@ package dev.shunt.value;
 
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -23,8 +23,6 @@ public final class Jsonb implements Datum {
     private static final int BOOLEAN = 6;
     private static final int ARRAY = 7;
     private static final int OBJECT = 8;
-    /** Never stored. */
-    private static final int END = -1;
 
     private static final Comparator<String> SHORTER_FIRST = Comparator.<String>comparingInt(
                     key -> key.getBytes(StandardCharsets.UTF_8).length)
@@ -42,9 +40,17 @@ public final class Jsonb implements Datum {
         return new TreeMap<>(SHORTER_FIRST);
     }
 
+    /** An array or an object stays in its bytes, as most are only carried along, or asked for a few members. */
     static Jsonb read(ByteReader in) {
-        Function<ByteReader, Object> decoder = bytes -> readNode(bytes, RowCodec::read);
-        return new Jsonb(Packed.isWorthIt(in) ? new Packed<>(in, decoder) : decoder.apply(in));
+        return new Jsonb(
+                switch (in.peekByte()) {
+                    case ARRAY, OBJECT -> new Packed<>(in, bytes -> readNode(bytes, RowCodec::read));
+                    case NULL -> null;
+                    default -> {
+                        in.skip(1);
+                        yield RowCodec.read(in);
+                    }
+                });
     }
 
     static Jsonb readKey(ByteReader in) {
@@ -53,6 +59,47 @@ public final class Jsonb implements Datum {
 
     public Object node() {
         return held instanceof Packed<?> packed ? packed.unpacked() : held;
+    }
+
+    /** Null unless this is an object that has the key. Unpacks nothing. */
+    public Jsonb member(String key) {
+        if (!(held instanceof Packed<?> packed)) {
+            return held instanceof Map<?, ?> members && members.containsKey(key) ? new Jsonb(members.get(key)) : null;
+        }
+        byte[] bytes = packed.bytes();
+        byte[] sought = key.getBytes(StandardCharsets.UTF_8);
+        var in = new ByteReader(bytes);
+        for (long left = in.readByte() == OBJECT ? RowCodec.readLong(in) : 0; left > 0; left--) {
+            int keyStart = RowCodec.startOfUtf8(bytes, in.position());
+            RowCodec.skip(in);
+            int start = in.position();
+            skipNode(in);
+            if (Arrays.equals(bytes, keyStart, start, sought, 0, sought.length)) {
+                return read(new ByteReader(bytes, start, in.position() - start));
+            }
+        }
+        return null;
+    }
+
+    private static void skipNode(ByteReader in) {
+        int tag = in.peekByte();
+        if (tag == ARRAY || tag == OBJECT) {
+            walkStored(in, Jsonb::readOnlyCounts, _ -> {});
+            return;
+        }
+        in.skip(1);
+        if (tag != NULL) {
+            RowCodec.skip(in);
+        }
+    }
+
+    /** Only the sizes of arrays and objects are integers. */
+    private static Object readOnlyCounts(ByteReader in) {
+        if (RowCodec.nextForm(in) == LongForm.INTEGER) {
+            return RowCodec.readLong(in);
+        }
+        RowCodec.skip(in);
+        return null;
     }
 
     /** Unpacks nothing, so the visitor may be given an empty array or object for each real one. */
@@ -102,39 +149,24 @@ public final class Jsonb implements Datum {
         return JsonText.format(this);
     }
 
-    /** Lists and maps would compare themselves by recursion. */
+    /** A value has only one stored form. Lists and maps would compare themselves by recursion. */
     @Override
     public boolean equals(Object other) {
-        return other instanceof Jsonb json && (this == other || flattened().equals(json.flattened()));
+        return other instanceof Jsonb json && (this == other || Arrays.equals(storedBytes(), json.storedBytes()));
     }
 
     @Override
     public int hashCode() {
-        return flattened().hashCode();
+        return Arrays.hashCode(storedBytes());
     }
 
-    /** The keys and scalars in order, with a tag for the start of each array and object, and one for its end. */
-    private List<Object> flattened() {
-        var parts = new ArrayList<>();
-        walk(new JsonWalk() {
-            @Override
-            public void node(Object part) {
-                parts.add(part instanceof List ? (Object) ARRAY : part instanceof Map ? (Object) OBJECT : part);
-            }
-
-            @Override
-            public void part(String key, boolean first) {
-                if (key != null) {
-                    parts.add(key);
-                }
-            }
-
-            @Override
-            public void end(Object container) {
-                parts.add(END);
-            }
-        });
-        return parts;
+    private byte[] storedBytes() {
+        if (held instanceof Packed<?> packed) {
+            return packed.bytes();
+        }
+        var out = new ByteWriter();
+        write(out);
+        return out.toByteArray();
     }
 
     private static void writeNode(ByteWriter out, Object root, BiConsumer<ByteWriter, Object> scalar) {

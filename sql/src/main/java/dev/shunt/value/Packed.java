@@ -4,7 +4,7 @@ import java.lang.ref.WeakReference;
 import java.util.function.Function;
 
 /**
- * A long array or JSONB in its stored bytes. Its parts take up to twenty times as much as objects, and whoever holds rows counts only
+ * A long array, or a JSONB, in its stored bytes. Its parts take up to twenty times as much as objects, and whoever holds rows counts only
  * their bytes. So the parts are made when they are needed, and the collector may take them back.
  */
 final class Packed<T> {
@@ -12,7 +12,9 @@ final class Packed<T> {
 
     private final byte[] bytes;
     private final Function<ByteReader, T> decoder;
-    private volatile WeakReference<T> parts = new WeakReference<>(null);
+
+    /** Null until they are first needed. */
+    private volatile WeakReference<T> parts;
 
     /** Takes all that is left of {@code in}. */
     Packed(ByteReader in, Function<ByteReader, T> decoder) {
@@ -29,7 +31,8 @@ final class Packed<T> {
     }
 
     T unpacked() {
-        T known = parts.get();
+        WeakReference<T> earlier = parts;
+        T known = earlier == null ? null : earlier.get();
         if (known == null) {
             known = decoder.apply(new ByteReader(bytes));
             parts = new WeakReference<>(known);

@@ -92,7 +92,8 @@ final class Stamper {
         var readers = new LinkedHashMap<StoreId, List<String>>();
         live.dataflow()
                 .outputs()
-                .forEach(output -> readers.put(output.id(), live.catalog().grants().readersOf(output.view())));
+                .forEach(output ->
+                        readers.put(output.id(), live.catalog().grants().readersOf(output.view())));
         readers.values().removeIf(List::isEmpty);
         return readers;
     }

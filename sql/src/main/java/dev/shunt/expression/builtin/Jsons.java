@@ -50,6 +50,9 @@ public final class Jsons {
 
     /** An object's member by its key, or an array's element by its place, which counts from the end if it is negative. */
     public static Object child(Object json, Object step) {
+        if (json instanceof Jsonb binary && step instanceof String key) {
+            return binary.member(key);
+        }
         String type = typeOf(json);
         if (step instanceof Long index) {
             // PostgreSQL keeps a scalar JSONB as an array of one.
@@ -60,9 +63,6 @@ public final class Jsons {
         }
         if (!type.equals("object")) {
             return null;
-        }
-        if (json instanceof Jsonb binary && binary.node() instanceof Map<?, ?> members) {
-            return members.containsKey(step) ? new Jsonb(members.get(step)) : null;
         }
         return JsonText.members((String) json).reversed().stream()
                 .filter(member -> member.key().equals(step))
@@ -79,8 +79,8 @@ public final class Jsons {
             if (reached == null || step == null) {
                 return null;
             }
-            boolean isIndex = typeOf(reached).equals("array")
-                    && INDEX.matcher((String) step).matches();
+            boolean isIndex =
+                    INDEX.matcher((String) step).matches() && typeOf(reached).equals("array");
             reached = child(reached, isIndex ? Long.valueOf(((String) step).strip()) : step);
         }
         return reached;

@@ -168,9 +168,12 @@ public final class Texts {
     }
 
     public static String md5(String text) {
+        return HexFormat.of().formatHex(newMd5().digest(text.getBytes(StandardCharsets.UTF_8)));
+    }
+
+    public static MessageDigest newMd5() {
         try {
-            return HexFormat.of()
-                    .formatHex(MessageDigest.getInstance("MD5").digest(text.getBytes(StandardCharsets.UTF_8)));
+            return MessageDigest.getInstance("MD5");
         } catch (NoSuchAlgorithmException missing) {
             throw new IllegalStateException(missing);
         }

@@ -1,9 +1,15 @@
 package dev.shunt.expression.vector;
 
 import static dev.shunt.expression.Function.COALESCE;
+import static dev.shunt.expression.Function.CONCAT;
+import static dev.shunt.expression.Function.CONCATENATE;
+import static dev.shunt.expression.Function.CONCAT_WS;
+import static dev.shunt.expression.Function.EQUAL;
 import static dev.shunt.expression.Function.IS_NULL;
 import static dev.shunt.expression.Function.LOWER;
+import static dev.shunt.expression.Function.MD5;
 import static dev.shunt.expression.Function.NOT;
+import static dev.shunt.expression.Function.NOT_EQUAL;
 import static dev.shunt.expression.Function.UPPER;
 
 import dev.shunt.expression.Evaluator;
@@ -32,7 +38,11 @@ import java.util.function.Supplier;
  */
 public final class VectorCompiler {
     /** Their kernels take texts as bytes. */
-    private static final Set<dev.shunt.expression.Function> OF_BYTES = EnumSet.of(LOWER, UPPER, COALESCE, IS_NULL, NOT);
+    private static final Set<dev.shunt.expression.Function> OF_BYTES =
+            EnumSet.of(LOWER, UPPER, COALESCE, IS_NULL, NOT, CONCATENATE, CONCAT, CONCAT_WS, MD5, EQUAL, NOT_EQUAL);
+
+    /** Even with their kernels they are too dear to compute for rows that do not need them, and a long result can stop the work. */
+    private static final Set<dev.shunt.expression.Function> MAKE_TEXT = EnumSet.of(CONCATENATE, CONCAT, CONCAT_WS, MD5);
 
     private final Map<Expression, VectorEvaluator> compiled = new HashMap<>();
     /** Hashing an expression takes as long as it is deep, so those that were met before are found by identity. */
@@ -105,7 +115,7 @@ public final class VectorCompiler {
                     Vector result = kernel.apply(batch);
                     return result == null ? byRow.evaluate(batch) : result;
                 },
-                operands.allCheap);
+                operands.allCheap && !MAKE_TEXT.contains(call.function()));
     }
 
     /** One that is too large to keep is computed for each batch, and counts against the work that the batch is for. */

@@ -161,6 +161,11 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
         return whole;
     }
 
+    /** With the same row of another, in {@link KeyOrder}. */
+    public int compare(int row, Utf8Vector other) {
+        return compare(bytes, spans[row], other, row);
+    }
+
     /** In {@link KeyOrder}. */
     static int compare(byte[] bytes, long span, Utf8Vector right, int row) {
         if (span == NULL || right.isNull(row)) {

@@ -25,7 +25,10 @@ final class KernelBenchmark {
             "ceil(greatest(m, l * 1.0 / j) * 2) * 0.5",
             "CASE WHEN i < 50 THEN m ELSE 0 END + coalesce(n, 0)",
             "ts + i * INTERVAL '1 minute'",
-            "extract(hour FROM ts) IN (7, 19)");
+            "extract(hour FROM ts) IN (7, 19)",
+            "trunc(10800 * sqrt(l))::int",
+            "'pgw02/' || l",
+            "md5(i || '-' || l)");
 
     private KernelBenchmark() {}
 

@@ -156,6 +156,30 @@ class VectorEvaluatorTest {
     }
 
     @Test
+    void soDoFunctionsOfDoublesAndThoseThatMakeKeys() {
+        Stream.of("sqrt", "trunc", "round", "ceil", "floor", "abs", "sign", "exp", "ln", "sin", "asin")
+                .flatMap(name -> Stream.of(name + "(f)", name + "(j::float8 / 2)"))
+                .forEach(sql -> compare(sql, 300));
+        Stream.of(
+                        "f::int",
+                        "f::bigint",
+                        "(m::float8)::smallint",
+                        "l::text",
+                        "s::varchar(2)",
+                        "t || v",
+                        "'a/' || l || t",
+                        "t || k",
+                        "concat(t, i, NULL, v)",
+                        "concat(m, b, t)",
+                        "concat_ws(v, t, l, NULL, t)",
+                        "md5(t || '-' || coalesce(i::text, 'none'))",
+                        "t || i < v",
+                        "t || v = 'ab'",
+                        "repeat(t, 300) || v || repeat(v, 300)")
+                .forEach(sql -> compare(sql, 300));
+    }
+
+    @Test
     void soDoFunctionsOfTextsInBytes() {
         Object[] texts = {"@AZ[`az{ Éé\u00c1\u3041 Mixed", null, "", "x", "A".repeat(30)};
         var bytes = new VectorBuilder(texts.length);
@@ -163,7 +187,16 @@ class VectorEvaluatorTest {
         Stream.of(texts).forEach(_ -> bytes.read(encoded));
         Vector column = bytes.build();
         assertThat(column).isInstanceOf(Utf8Vector.class);
-        for (String sql : List.of("lower(t)", "upper(t)", "t IS NOT NULL", "lower(coalesce(t, 'None'))")) {
+        for (String sql : List.of(
+                "lower(t)",
+                "upper(t)",
+                "t IS NOT NULL",
+                "lower(coalesce(t, 'None'))",
+                "md5(t)",
+                "t || '!' || t",
+                "concat_ws('é', t, 7, t)",
+                "t = 'x'",
+                "lower(t) <> t")) {
             Expression expression = SampleTable.parse(sql);
             Vector results = VectorEvaluator.of(expression).evaluate(Batch.of(texts.length, _ -> column));
             for (int row = 0; row < texts.length; row++) {
