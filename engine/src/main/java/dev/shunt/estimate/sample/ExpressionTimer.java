@@ -18,7 +18,7 @@ import java.util.stream.IntStream;
 /**
  * Times expressions on sampled rows, in batches as a backfill computes them. Cold code, a collection or a busy processor only
  * ever add time. So each batch is timed again and again, for as long as the answer is worth, and its shortest time counts.
- * Only what is computed row by row is timed. Kernels are counted, as cold ones take a hundred times what they soon will.
+ * Only what is computed row by row, or makes text, is timed. Other kernels are counted, as cold ones take a hundred times what they soon will.
  */
 public final class ExpressionTimer {
     private static final int ROWS_OF_A_BATCH = 128;

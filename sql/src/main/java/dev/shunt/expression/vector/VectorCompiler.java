@@ -22,10 +22,12 @@ import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
@@ -51,7 +53,7 @@ public final class VectorCompiler {
     private final Set<VectorEvaluator> dear = new HashSet<>();
     private final Meter meter;
 
-    /** Runs each call that is computed row by row, once its arguments are there. */
+    /** Runs each call that is computed row by row or that makes text, once its arguments are there. */
     public interface Meter {
         Vector run(Supplier<Vector> call);
     }
@@ -110,12 +112,22 @@ public final class VectorCompiler {
         if (kernel == null) {
             return remembered(byRow::evaluate, false);
         }
+        boolean makesText = MAKE_TEXT.contains(call.function());
+        Kernel inBatches = makesText ? metered(kernel, operands.all) : kernel;
         return remembered(
                 batch -> {
-                    Vector result = kernel.apply(batch);
+                    Vector result = inBatches.apply(batch);
                     return result == null ? byRow.evaluate(batch) : result;
                 },
-                operands.allCheap && !MAKE_TEXT.contains(call.function()));
+                operands.allCheap && !makesText);
+    }
+
+    /** The batch remembers the operands, so only the call's own time counts. */
+    private Kernel metered(Kernel kernel, List<VectorEvaluator> operands) {
+        return batch -> {
+            operands.forEach(operand -> operand.evaluate(batch));
+            return meter.run(() -> kernel.apply(batch));
+        };
     }
 
     /** One that is too large to keep is computed for each batch, and counts against the work that the batch is for. */
@@ -153,12 +165,14 @@ public final class VectorCompiler {
 
     /** Compiles what one kernel asks for. */
     private final class OperandCompiler implements Kernel.Compiler {
+        private final List<VectorEvaluator> all = new ArrayList<>();
         private boolean allCheap = true;
 
         @Override
         public Kernel compile(Expression expression) {
             allCheap &= isCheap(expression);
-            return VectorCompiler.this.compile(expression)::evaluate;
+            all.add(VectorCompiler.this.compile(expression));
+            return all.getLast()::evaluate;
         }
 
         @Override

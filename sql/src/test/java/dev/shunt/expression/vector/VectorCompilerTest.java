@@ -37,6 +37,22 @@ class VectorCompilerTest {
         assertThat(results).hasSize(1);
     }
 
+    /** An estimate adds up what the meter sees. */
+    @Test
+    void callsThatMakeTextAreMeteredOneAfterAnother() {
+        var steps = new ArrayList<String>();
+        var metering = new VectorCompiler(call -> {
+            steps.add("begin");
+            Vector result = call.get();
+            steps.add("end");
+            return result;
+        });
+
+        metering.compile(SampleTable.parse("md5(i || '-' || j)")).evaluate(batch);
+
+        assertThat(steps).containsExactly("begin", "end", "begin", "end");
+    }
+
     @Test
     void aConstantThatOutgrowsItsTextCountsAgainstTheWorkThatUsesIt() {
         VectorEvaluator grown = compiler.compile(SampleTable.parse("rpad('1', 9000, 'x')"));
