@@ -109,7 +109,7 @@ final class Coordinator {
         var surveyor = new Surveyor(term, roster, pace.meter());
         var rehearsals = new LateRehearsals(term, surroundings.planner());
         admissions = new Admissions(
-                term, surveyor, surroundings.planner(), rehearsals, generations::expect, surroundings.background());
+                term, surveyor, surroundings.planner(), rehearsals, generations::expect, surroundings.elastic());
         migrations = new Migrations(
                 term,
                 generations,
@@ -132,7 +132,7 @@ final class Coordinator {
                 term,
                 intake,
                 migrations,
-                new Explanations(term, admissions, surveyor, surroundings.background()),
+                new Explanations(term, admissions, surveyor, surroundings.elastic()),
                 membership,
                 upgrades,
                 monitor);

@@ -57,19 +57,20 @@ public final class CoordinatorService implements Ledger.Leadership {
         reader = Optional.of(gateway);
     }
 
-    /** Call it before the log starts. Planning takes long, so it runs on {@code background}. */
+    /** Call it before the log starts. */
     public void attach(
             ReplicatedLog log,
             Transport transport,
             ClusterShape shape,
             Limits limits,
             Executor background,
+            Executor elastic,
             SourceHost sources,
             SinkHost sinks,
             KeyReader keyReader) {
         var planner = new Planner(() -> ledger.state().shape().orElse(shape).featureLevel());
         surroundings = new Surroundings(
-                loop, transport, log, ledger, shape, limits, planner, background, sources, sinks, keyReader);
+                loop, transport, log, ledger, shape, limits, planner, background, elastic, sources, sinks, keyReader);
         transport.serveDirectly(ToCoordinator.WRITE, (_, part) -> write(part, Optional.empty()));
         transport.serveDirectly(
                 ToCoordinator.LEASED_WRITE, (_, leased) -> write(leased.part(), Optional.of(leased.lease())));

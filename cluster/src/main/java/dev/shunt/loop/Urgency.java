@@ -12,12 +12,16 @@ import java.lang.invoke.MethodHandle;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
 import java.util.concurrent.ThreadFactory;
+import java.util.concurrent.atomic.AtomicInteger;
 
 /**
  * How soon a thread needs a core when it wakes. An epoch takes every core, and each hop of a read or a write would wait
  * for a shard's turn to end. Linux, since 6.12, lets a thread with short turns go first. Unlike a priority, that changes
- * nobody's share of the processor, so a busy machine cannot starve the shards. Only background work has a smaller share.
+ * nobody's share of the processor, so a busy machine cannot starve the shards. Only elastic work has a smaller share.
  * Elsewhere this does nothing.
  */
 public enum Urgency {
@@ -26,7 +30,7 @@ public enum Urgency {
     /** Zero stands for the system's usual turn. */
     BULK(Duration.ZERO, 0),
     /** It takes the cores that epochs leave, and about a quarter of one that an epoch wants too. */
-    BACKGROUND(Duration.ZERO, 5);
+    ELASTIC(Duration.ZERO, 5);
 
     /** The C library has no function for sched_setattr. These are its numbers as a system call. */
     private static final Map<String, Long> SET_ATTRIBUTES = Map.of("amd64", 314L, "aarch64", 274L);
@@ -38,6 +42,8 @@ public enum Urgency {
     private static final long THIS_THREAD = 0;
     private static final Optional<MethodHandle> SYSTEM_CALL = findSystemCall();
 
+    private static final Executor STARTER = newStarter();
+
     private final long turnNanos;
 
     private final int addedNiceness;
@@ -48,11 +54,27 @@ public enum Urgency {
     }
 
     public ThreadFactory daemons(String namePrefix) {
-        ThreadFactory plain = Thread.ofPlatform().name(namePrefix, 0).daemon().factory();
-        return task -> plain.newThread(() -> {
+        var numbers = new AtomicInteger();
+        return task -> new PoolThread(namePrefix + numbers.getAndIncrement(), () -> {
             adopt();
             task.run();
         });
+    }
+
+    /**
+     * A thread inherits the niceness of the one that starts it, and can never lower it. A pool grows on whichever thread gives it a task,
+     * which may be an elastic one, so all are started by one that is not.
+     */
+    private static final class PoolThread extends Thread {
+        PoolThread(String name, Runnable task) {
+            super(task, name);
+            setDaemon(true);
+        }
+
+        @Override
+        public void start() {
+            CompletableFuture.runAsync(super::start, STARTER).join();
+        }
     }
 
     /** For the calling thread, and those that it starts from now on. A refusal costs only latency, and is ignored. */
@@ -76,6 +98,13 @@ public enum Urgency {
         } catch (Throwable impossible) {
             throw new AssertionError(impossible);
         }
+    }
+
+    private static Executor newStarter() {
+        var starter = new ScheduledThreadPoolExecutor(
+                1, Thread.ofPlatform().name("thread-starter").daemon().factory());
+        starter.prestartCoreThread();
+        return starter;
     }
 
     @SuppressWarnings("restricted")

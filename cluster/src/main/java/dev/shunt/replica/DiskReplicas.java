@@ -72,8 +72,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         this.folder = folder.toAbsolutePath().normalize();
         this.heapBudgetBytes = heapBudgetBytes;
         smallMerges = Executors.newFixedThreadPool(Math.ceilDiv(threads, 4), Urgency.BULK.daemons("merge-small-"));
-        largeMerges =
-                Executors.newFixedThreadPool(Math.ceilDiv(threads, 4), Urgency.BACKGROUND.daemons("merge-large-"));
+        largeMerges = Executors.newFixedThreadPool(Math.ceilDiv(threads, 4), Urgency.ELASTIC.daemons("merge-large-"));
         try {
             resources = new Resources(
                     new StateResources(sizes, smallMerges, largeMerges, this::freeDiskBytes),

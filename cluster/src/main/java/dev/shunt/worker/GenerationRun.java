@@ -50,7 +50,6 @@ final class GenerationRun {
     private final SortedMap<ShardId, ShardState> states = new TreeMap<>();
     private final Map<ShardId, MigrationDisk> migrationDisks = new HashMap<>();
     private final Map<NodeId, SendWindow> exchanges = new HashMap<>();
-    private final BackfillGate backfillGate;
     private final WriteMeter meter = new WriteMeter();
     private final ExpectedDataflow expected;
     private volatile Engine engine;
@@ -81,8 +80,6 @@ final class GenerationRun {
         this.loadFiles = loadFiles;
         this.epochs = epochs;
         expected = new ExpectedDataflow(threads.scans());
-        backfillGate =
-                new BackfillGate(threads.loop()::schedule, threads.builds().executor());
         led = IntStream.range(0, start.leaders().size())
                 .filter(shard -> start.leaders().get(shard).equals(transport.self()))
                 .mapToObj(ShardId::new)
@@ -116,7 +113,7 @@ final class GenerationRun {
                             states,
                             (to, message) -> exchanges.get(to).add(message),
                             threads.compute(),
-                            threads.builds().runningOn(backfillGate).sendingBy((to, message) -> {
+                            threads.builds().sendingBy((to, message) -> {
                                 var _ = send(to, ToWorker.SHUFFLE, message);
                             }));
                 },
@@ -177,7 +174,7 @@ final class GenerationRun {
         CompletableFuture<Optional<Dataflow>> next = order.dataflow()
                 .map(edits -> expected.decode(edits).thenApply(dataflow::with).thenApply(Optional::of))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
-        backfillGate.watch(result);
+        threads.credits().watch(result, sealed.number() == 0);
         Futures.forward(
                 gather(order)
                         .thenCombineAsync(next, (blocks, edited) -> unpack(order, edited, blocks), threads.compute())

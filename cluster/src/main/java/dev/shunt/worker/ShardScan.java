@@ -9,6 +9,7 @@ import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Supervision;
+import dev.shunt.work.Credits;
 import java.util.concurrent.Semaphore;
 import java.util.function.Function;
 
@@ -31,9 +32,9 @@ final class ShardScan implements AutoCloseable {
     record Rows(byte[] bytes, int count, boolean last) {}
 
     private final long ticket;
-    private final ScannedRows scanned = new ScannedRows(this::awaitTurn);
+    private final ScannedRows scanned = new ScannedRows(this::letOthersRun);
     private final RowCursor rows;
-    private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY, this::awaitTurn, this::beforeLongRead);
+    private final QuerySupervisor supervisor = new QuerySupervisor(MEMORY, this::letOthersRun, this::beforeLongRead);
     private long pageRows;
     private boolean hasTurn;
     private long heldBytes;
@@ -119,6 +120,12 @@ final class ShardScan implements AutoCloseable {
         } catch (SqlException noRoom) {
             throw Supervision.refusal(noRoom);
         }
+    }
+
+    /** A scan that has got this far is a long one, and so elastic work. */
+    private void letOthersRun() {
+        Credits.OF_NODE.giveWay();
+        awaitTurn();
     }
 
     private void awaitTurn() {

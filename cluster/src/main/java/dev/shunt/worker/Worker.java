@@ -20,6 +20,7 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import dev.shunt.work.Credits;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -45,8 +46,18 @@ public final class Worker {
         }
     }
 
-    /** {@code compute} runs the shards; {@code scans} must not make a short scan wait for a long one. */
-    public record Threads(EventLoop loop, Executor compute, Executor scans, BuildResources builds) {}
+    /**
+     * @param compute runs the shards, and has been passed through {@link Credits#prompt}
+     * @param scans must not make a short scan wait for a long one
+     * @param elastic for work that gets what epochs leave. Its tasks may block
+     */
+    public record Threads(
+            EventLoop loop,
+            Executor compute,
+            Executor scans,
+            Executor elastic,
+            BuildResources builds,
+            Credits credits) {}
 
     private final long incarnation;
     private final Threads threads;
@@ -150,9 +161,9 @@ public final class Worker {
         });
         scans.serve(transport);
         new KeyService(epochs, threads.scans).serve(transport);
-        new SampleService(epochs, threads.builds.limit().times(), threads.scans).serve(transport);
+        new SampleService(epochs, threads.builds.limit().times(), threads.elastic).serve(transport);
         new KeptCounts(threads.loop).serve(transport);
-        new BackupService(epochs, threads.scans).serve(transport);
+        new BackupService(epochs, threads.elastic).serve(transport);
     }
 
     /** Has the coordinator move this node's work to others. Completes, with the reason, when there is no more to wait for. */

@@ -14,6 +14,7 @@ import org.junit.jupiter.api.Test;
 
 class UrgencyTest {
     private static final Path SCHEDULING = Path.of("/proc/thread-self/sched");
+    private static final long LOWEST_PRIORITY = 139;
 
     @Test
     void bulkThreadsGetLongerTurnsThanThePromptOnesThatStartThem() throws Exception {
@@ -27,6 +28,18 @@ class UrgencyTest {
         assertThat(prompt).isLessThan(bulk);
     }
 
+    @Test
+    void aPoolThatGrowsOnAnElasticThreadDoesNotInheritItsPriority() throws Exception {
+        assumeThat(Files.exists(SCHEDULING)).isTrue();
+
+        long bulk = on(Urgency.BULK, UrgencyTest::priority);
+
+        assertThat(on(Urgency.ELASTIC, () -> on(Urgency.BULK, UrgencyTest::priority)))
+                .isEqualTo(bulk);
+        assertThat(on(Urgency.ELASTIC, () -> on(Urgency.ELASTIC, UrgencyTest::priority)))
+                .isEqualTo(Math.min(bulk + 5, LOWEST_PRIORITY));
+    }
+
     private static long on(Urgency urgency, Callable<Long> work) throws ExecutionException, InterruptedException {
         var task = new FutureTask<>(work);
         urgency.daemons("test-").newThread(task).start();
@@ -34,8 +47,16 @@ class UrgencyTest {
     }
 
     private static long turnNanos() throws IOException {
+        return figure("se.slice");
+    }
+
+    private static long priority() throws IOException {
+        return figure("prio");
+    }
+
+    private static long figure(String name) throws IOException {
         return Files.readAllLines(SCHEDULING).stream()
-                .filter(line -> line.startsWith("se.slice"))
+                .filter(line -> line.startsWith(name))
                 .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
                 .findAny()
                 .orElseThrow();

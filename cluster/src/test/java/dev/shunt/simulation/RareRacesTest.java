@@ -117,6 +117,7 @@ class RareRacesTest {
                         null,
                         planner,
                         loop,
+                        loop,
                         new NoSources(),
                         null,
                         null),

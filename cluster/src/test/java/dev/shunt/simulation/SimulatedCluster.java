@@ -37,6 +37,7 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
+import dev.shunt.work.Credits;
 import dev.shunt.worker.Worker;
 import java.time.Duration;
 import java.util.HashMap;
@@ -234,8 +235,10 @@ final class SimulatedCluster implements Observer {
                 process.newThread(),
                 process.newPool(setup.slowestTask()),
                 background,
+                background,
                 new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10)
-                        .within(NodeLimit.NONE.leaving(trailOf(node)).counting(world::overwhelms)));
+                        .within(NodeLimit.NONE.leaving(trailOf(node)).counting(world::overwhelms)),
+                Credits.unlimited());
         var worker = new Worker(
                 process.incarnation(),
                 threads,
@@ -257,6 +260,7 @@ final class SimulatedCluster implements Observer {
                 transport,
                 setup.shape(),
                 setup.limits(),
+                background,
                 background,
                 new NoSources(),
                 SinkHost.NONE,

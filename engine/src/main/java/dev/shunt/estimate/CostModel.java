@@ -6,6 +6,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.planner.Plan;
+import dev.shunt.work.Credits;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Comparator;
@@ -24,7 +25,7 @@ public final class CostModel {
     private static final double LEAST_SHARE = 0.25;
 
     /** They pause for up to half of a long epoch, and then keep only this. */
-    private static final double LEAST_SHARE_OF_LONG_EPOCHS = LEAST_SHARE / 2;
+    private static final double LEAST_SHARE_OF_LONG_EPOCHS = Credits.LEAST_SHARE;
 
     /** For most of an epoch most cores wait for the slowest, so only this part of the time in epochs is lost to fills. */
     private static final double LOAD_THAT_STAYS = 0.35;

@@ -40,6 +40,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.NettyTransport;
+import dev.shunt.work.Credits;
 import dev.shunt.work.WorkContext;
 import dev.shunt.worker.EngineWarmUp;
 import dev.shunt.worker.Worker;
@@ -52,6 +53,7 @@ import java.security.SecureRandom;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicReference;
@@ -108,13 +110,14 @@ public final class Node {
                 Units.size(memory.heapBytes()));
         long incarnation = new SecureRandom().nextLong();
         ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
-        var compute = new BurstPool(cores, Urgency.BULK.daemons("shard-"));
+        ExecutorService elastic = Executors.newCachedThreadPool(Urgency.ELASTIC.daemons("elastic-"));
+        Executor compute = Credits.OF_NODE.prompt(new BurstPool(cores, Urgency.BULK.daemons("shard-")));
 
         var newestShape = new AtomicReference<>(shape);
         Trail trail = FileTrail.open(folder.path());
         WorkContext work = WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD);
         var builds = new BuildResources(
-                        Executors.newFixedThreadPool(cores, Urgency.BACKGROUND.daemons("build-")),
+                        Executors.newFixedThreadPool(cores, Urgency.ELASTIC.daemons("build-")),
                         cores,
                         memory.buildBytes())
                 .drawingOn(work)
@@ -144,7 +147,7 @@ public final class Node {
         canaries.start();
         var worker = new Worker(
                 incarnation,
-                new Worker.Threads(new ThreadLoop("worker"), compute, background, builds),
+                new Worker.Threads(new ThreadLoop("worker"), compute, background, elastic, builds, Credits.OF_NODE),
                 transport,
                 replicas,
                 loadFiles,
@@ -178,6 +181,7 @@ public final class Node {
                 shape,
                 memory.limits(folder.shape().orElse(shape)),
                 background,
+                elastic,
                 sources,
                 new SinkRunners(gateway, coordinator.ledger()),
                 new KeyReader(loadFiles, () -> new HashFile(scratch), background));

@@ -23,7 +23,7 @@ import java.util.stream.Collectors;
 record CostReporter(LeaderTerm term) {
     CompletableFuture<StoreCosts> report(StoreCosts.Request request) {
         GraphVersion live = term.state().journal().live();
-        return term.inBackground(() -> StoreOwners.of(live))
+        return term.asElasticWork(() -> StoreOwners.of(live))
                 .thenComposeAsync(owners -> report(request, live, owners), term.loop());
     }
 
@@ -52,7 +52,7 @@ record CostReporter(LeaderTerm term) {
                                         SqlState.SERIALIZATION_FAILURE,
                                         "some shards could not be measured, as they are changing their leaders; try again");
                             }
-                            return term.inBackground(() -> combine(live, owners, stores, replies));
+                            return term.asElasticWork(() -> combine(live, owners, stores, replies));
                         },
                         term.loop());
     }

@@ -57,7 +57,7 @@ public final class LateRehearsals {
         if (!Migration.needsFilling(plan)) {
             built.complete(null);
         }
-        return new Started(plan, built, term.inBackground(() -> judge(live, overLive.get(), built)));
+        return new Started(plan, built, term.asElasticWork(() -> judge(live, overLive.get(), built)));
     }
 
     private static void hurry(Started rehearsal) {

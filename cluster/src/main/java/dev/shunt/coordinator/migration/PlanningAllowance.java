@@ -16,6 +16,7 @@ import dev.shunt.sql.scan.TokenScanner;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
+import dev.shunt.work.Credits;
 import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
@@ -73,6 +74,7 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
         long most = restores ? bytes + BYTES_FOR_THE_TABLES_OF_A_RESTORE : bytes;
         return PlanningLimit.call(
                 keptBytes -> {
+                    Credits.OF_NODE.giveWay();
                     if (keptBytes > most) {
                         throw refusal("%d MB of the coordinator's memory".formatted(bytes >> 20));
                     }

@@ -50,7 +50,7 @@ final class WarmUp {
                 && Runtime.getRuntime().maxMemory() >= LEAST_HEAP_BYTES) {
             begun = true;
             stopped = false;
-            Urgency.BACKGROUND.daemons("warm-up-").newThread(() -> run(journal)).start();
+            Urgency.ELASTIC.daemons("warm-up-").newThread(() -> run(journal)).start();
             term.loop().schedule(LONGEST, this::stop);
         }
     }

@@ -123,6 +123,11 @@ public final class LeaderTerm {
         return CompletableFuture.supplyAsync(work, surroundings.background());
     }
 
+    /** For work that no write or read waits for. It gets what they leave of the cores, and so do the threads that it starts. */
+    public <T> CompletableFuture<T> asElasticWork(Supplier<T> work) {
+        return CompletableFuture.supplyAsync(work, surroundings.elastic());
+    }
+
     /** Fails if the outcome is unknown, or with a {@link StepFailedException}. */
     public CompletableFuture<Verdict> append(Step step) {
         Optional<String> tooNew = tooNew(step);

@@ -11,7 +11,12 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.transport.Transport;
 import java.util.concurrent.Executor;
 
-/** What a node gives to each coordinator that runs on it. */
+/**
+ * What a node gives to each coordinator that runs on it.
+ *
+ * @param background for work that is too slow for the loop, and that writes or reads wait for
+ * @param elastic for work that gets what they leave, such as planning. Its tasks may block
+ */
 public record Surroundings(
         EventLoop loop,
         Transport transport,
@@ -21,6 +26,7 @@ public record Surroundings(
         Limits limits,
         Planner planner,
         Executor background,
+        Executor elastic,
         SourceHost sources,
         SinkHost sinks,
         KeyReader keyReader) {}

@@ -21,7 +21,7 @@ final class Digests implements AutoCloseable {
             0,
             TimeUnit.SECONDS,
             new ArrayBlockingQueue<>(1),
-            Urgency.BACKGROUND.daemons("log-digest-"),
+            Urgency.ELASTIC.daemons("log-digest-"),
             new ThreadPoolExecutor.DiscardOldestPolicy());
 
     private volatile Optional<Digest> latest = Optional.empty();

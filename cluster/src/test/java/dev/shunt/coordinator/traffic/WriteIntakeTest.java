@@ -39,7 +39,9 @@ class WriteIntakeTest {
                 .atFeatureLevel(Format.FIRST_FEATURE_LEVEL - 1);
         Ledger ledger = new CoordinatorService(null).ledger();
         var term = new LeaderTerm(
-                1, new Surroundings(loop, null, null, ledger, behind, null, null, null, null, null, null), () -> {});
+                1,
+                new Surroundings(loop, null, null, ledger, behind, null, null, null, null, null, null, null),
+                () -> {});
         var novel = (Optional<SourceOffset>) (Optional<?>) Optional.of(new Novelty());
         var conditions = new WritePart.Conditions(new long[0], KeysRead.NONE, novel, Optional.empty());
         var part = new WritePart(new WritePart.Id(1, 1), 1, 0, 0, ChangeBlock.EMPTY, Optional.of(conditions));
@@ -55,7 +57,9 @@ class WriteIntakeTest {
         Ledger ledger = new CoordinatorService(null).ledger();
         var limits = new Limits(1, 1, 1, 1, 10, 100);
         var term = new LeaderTerm(
-                1, new Surroundings(loop, null, null, ledger, null, limits, null, null, null, null, null), () -> {});
+                1,
+                new Surroundings(loop, null, null, ledger, null, limits, null, null, null, null, null, null),
+                () -> {});
         var answer = new CompletableFuture<WriteResult>();
         term.end();
 

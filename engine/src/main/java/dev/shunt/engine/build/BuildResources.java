@@ -35,10 +35,6 @@ public record BuildResources(
         return pool.sizes();
     }
 
-    public BuildResources runningOn(Executor other) {
-        return new BuildResources(other, threads, heapBytes, limit, pool, outbox);
-    }
-
     public BuildResources within(NodeLimit other) {
         return new BuildResources(executor, threads, heapBytes, other, pool, outbox);
     }

@@ -5,6 +5,7 @@ import dev.shunt.engine.program.Backfill;
 import dev.shunt.operator.BatchCursors;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.trace.Trace;
+import dev.shunt.work.Credits;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.List;
@@ -54,6 +55,7 @@ final class FinishTask implements BuildTask {
     @Override
     public boolean step() {
         for (int batch = 0; batch < BATCHES_IN_A_STEP; batch++) {
+            Credits.OF_NODE.giveWay();
             if (steps.next() == null) {
                 long rows = BuiltRuns.rowsIn(parts);
                 shard.result = new BuiltRuns(update == null ? parts : update.after(), update != null, rows);

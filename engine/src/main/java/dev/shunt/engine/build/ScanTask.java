@@ -7,6 +7,7 @@ import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
+import dev.shunt.work.Credits;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkMonitor;
 import java.util.ArrayList;
@@ -124,6 +125,7 @@ final class ScanTask implements BuildTask {
     }
 
     private boolean takeBatch() {
+        Credits.OF_NODE.giveWay();
         guard.releaseResults();
         WeightedBatch batch = rows.next();
         Supervision.nextRow();

@@ -1,6 +1,7 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.engine.guard.Trail;
+import dev.shunt.work.Credits;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashSet;
@@ -138,6 +139,7 @@ final class TaskScheduler {
         try {
             trail.mark(
                     task.owners().stream().map(owner -> owner.backfill.store()).toList(), true);
+            Credits.OF_NODE.giveWay();
             more = task.step();
         } catch (RuntimeException | StackOverflowError | AssertionError failure) {
             task.owners().forEach(owner -> owner.fail(failure));

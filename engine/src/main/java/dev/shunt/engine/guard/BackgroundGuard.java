@@ -1,6 +1,7 @@
 package dev.shunt.engine.guard;
 
 import dev.shunt.value.Supervision;
+import dev.shunt.work.Credits;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.locks.ReentrantLock;
 import java.util.function.BooleanSupplier;
@@ -8,7 +9,7 @@ import java.util.function.Supplier;
 
 /**
  * Supervises one thread's work outside epochs: a step of a backfill, an estimate or a rehearsal. Nobody waits for that, so
- * only single rows are held to a time. It stops when it is interrupted, or is no longer wanted.
+ * only single rows are held to a time, and it gives way to late epochs. It stops when it is interrupted, or is no longer wanted.
  */
 public final class BackgroundGuard implements Supervision.Supervisor {
     /** The message completes the word "because". */
@@ -88,6 +89,9 @@ public final class BackgroundGuard implements Supervision.Supervisor {
         }
         long nanos = stopwatch.lap();
         rowNanos += nanos;
+        if (nanos > 0) {
+            Credits.OF_NODE.giveWay();
+        }
         if (Thread.currentThread().isInterrupted() || (nanos > 0 && unwanted.getAsBoolean())) {
             throw new CancellationException("The work is no longer wanted");
         }

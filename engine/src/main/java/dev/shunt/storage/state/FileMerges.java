@@ -4,6 +4,7 @@ import dev.shunt.batch.Sizes;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.files.FileRun;
+import dev.shunt.work.WorkMonitor;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -95,7 +96,12 @@ final class FileMerges {
             if (lane.job == null && !lane.candidates.isEmpty()) {
                 List<Merge> merges = choose(lane, spaces);
                 if (!merges.isEmpty()) {
-                    lane.job = new MergeJob(merges, files, resources, lane.executor);
+                    lane.job = new MergeJob(
+                            merges,
+                            files,
+                            resources,
+                            lane.executor,
+                            lane.equals(large) ? WorkMonitor.GIVING_WAY : WorkMonitor.NONE);
                 }
             }
         }

@@ -76,6 +76,7 @@ record Merge(BatchShape shape, List<Run> runs, boolean dropsTombstones) {
         }
         BatchCursor sum = new Trace(shape, all).merge(runs, work);
         for (WeightedBatch rows = sum.next(); rows != null; rows = sum.next()) {
+            work.check();
             if (rows.size() > 0) {
                 output.accept(rows);
             }

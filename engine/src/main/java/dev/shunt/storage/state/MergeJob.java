@@ -7,6 +7,7 @@ import dev.shunt.trace.files.NewFile;
 import dev.shunt.trace.files.RunFileWriter;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
+import dev.shunt.work.WorkMonitor;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,11 +24,11 @@ final class MergeJob implements AutoCloseable {
     private final CompletableFuture<List<FileRun>> results;
 
     /** It is done only once the followers have the file too, so that no checkpoint has to wait for a large one. */
-    MergeJob(List<Merge> merges, FileMaker files, StateResources resources, Executor executor) {
+    MergeJob(List<Merge> merges, FileMaker files, StateResources resources, Executor executor, WorkMonitor monitor) {
         this.merges = merges;
         this.files = files;
         this.resources = resources;
-        work = resources.newWork();
+        work = resources.newWork().child("a merge", Long.MAX_VALUE, monitor);
         pins.accept(files.replica()
                 .pin(inputs().map(run -> ((FileRun) run).saved().file())
                         .distinct()
