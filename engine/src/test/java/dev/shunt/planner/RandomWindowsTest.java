@@ -100,7 +100,7 @@ class RandomWindowsTest {
                 .collect(Collectors.joining(", "));
         String rows = !unique && random.nextInt(3) == 0 && !window.contains("id") && !calls.contains("id")
                 ? "SELECT " + calls
-                        + " FROM (SELECT p, a, n, s, ts, d, f FROM t UNION ALL SELECT true, 1, 1, 'a', NULL, NULL, 1 FROM t) copies"
+                        + " FROM (SELECT p, a, n, s, ts, d, f FROM t UNION ALL SELECT true, 1, 1, 'a', NULL, NULL, 1 FROM t, (VALUES (1), (2)) twice) copies"
                 : "SELECT id, " + calls + " FROM t";
         return random.nextBoolean()
                 ? rows

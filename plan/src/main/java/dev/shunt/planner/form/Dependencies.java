@@ -12,7 +12,7 @@ import java.util.function.Predicate;
 /** What rows have in common if they agree on some terms, going by keys and equalities. */
 public final class Dependencies {
     /** A join's key holds those of its sides, and so can double at each step of a chain. */
-    private static final int LONGEST_KEY = 32;
+    static final int LONGEST_KEY = 32;
 
     private final Rows rows;
     private final Set<Term> given;
@@ -35,8 +35,12 @@ public final class Dependencies {
 
     /** What rows have in common if they come from the same row of one instance, which need not have a key. */
     public static Dependencies ofRowOf(Rows rows, Instance instance) {
+        return ofRowsOf(rows, Set.of(instance));
+    }
+
+    static Dependencies ofRowsOf(Rows rows, Set<Instance> instances) {
         var dependencies = new Dependencies(rows, List.of());
-        dependencies.fixedInstances.add(instance);
+        dependencies.fixedInstances.addAll(instances);
         dependencies.close();
         return dependencies;
     }

@@ -9,6 +9,7 @@ import dev.shunt.planner.form.Canonical;
 import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.RowKeys;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
@@ -47,9 +48,34 @@ final class Rankings {
     }
 
     private NormalRelation ranked(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
-        List<Term> ties = kind == RankKind.ROW_NUMBER ? tieBreakers(input, partition, order) : List.of();
-        return extended(
-                input, laidOut(input.rows(), kind, partition, order, ties, List.of()), List.of(new Attribute.Rank()));
+        Atom.Ranked atom = kind == RankKind.ROW_NUMBER
+                ? numbered(input, partition, order, List.of())
+                : laidOut(input.rows(), kind, partition, order, List.of(), List.of());
+        return extended(input, atom, List.of(new Attribute.Rank()));
+    }
+
+    /** Up to f18330ba a union had no key. A ranking of that time stays as it is, for as long as it can be kept or patched. */
+    private Atom.Ranked numbered(
+            NormalRelation input, List<Term> partition, List<Order> order, List<Atom.Ranked.Call> calls) {
+        List<Atom.Ranked> options = Stream.of(RowKeys.of(input.rows()), Dependencies.keyOf(input.rows()))
+                .distinct()
+                .map(key -> laidOut(
+                        input.rows(),
+                        RankKind.ROW_NUMBER,
+                        partition,
+                        order,
+                        tieBreakers(input, key, partition, order),
+                        calls))
+                .toList();
+        return options.size() == 1
+                ? options.getFirst()
+                : Stream.concat(
+                                options.stream().filter(option -> isStored.test(option.id())),
+                                options.stream()
+                                        .filter(option ->
+                                                isStored.test(option.id().outlineAlone())))
+                        .findFirst()
+                        .orElse(options.getFirst());
     }
 
     /** With the partition, the tie-breakers and the calls in the sequences that {@link RankingLayouts} gives. It is a window if it has calls. */
@@ -157,8 +183,7 @@ final class Rankings {
 
     /** Gives the input's columns, then the calls. */
     NormalRelation window(NormalRelation input, List<Term> partition, List<Order> order, List<Atom.Ranked.Call> calls) {
-        Atom.Ranked atom = laidOut(
-                input.rows(), RankKind.ROW_NUMBER, partition, order, tieBreakers(input, partition, order), calls);
+        Atom.Ranked atom = numbered(input, partition, order, calls);
         List<Identity> stored = atom.window().stream()
                 .flatMap(window -> window.calls().stream())
                 .map(Atom.Ranked.Call::id)
@@ -229,11 +254,12 @@ final class Rankings {
      * by a key, or failing that by every value that the store could come to hold. Those are the leaves beneath the
      * columns, not their formulas: two rows of one day still differ in the time that is stored for it.
      */
-    private static List<Term> tieBreakers(NormalRelation input, List<Term> partition, List<Order> order) {
+    private static List<Term> tieBreakers(
+            NormalRelation input, Optional<List<Term>> key, List<Term> partition, List<Order> order) {
         List<Term> given =
                 Lists.concatenate(partition, order.stream().map(Order::value).toList());
         Dependencies fixed = Dependencies.of(input.rows(), given);
-        return Dependencies.keyOf(input.rows()).orElseGet(() -> List.copyOf(Terms.leaves(input.columns()))).stream()
+        return key.orElseGet(() -> List.copyOf(Terms.leaves(input.columns()))).stream()
                 .distinct()
                 .filter(term -> !given.contains(term) && !fixed.determines(term))
                 .toList();

@@ -17,17 +17,18 @@ import java.util.List;
 final class SetOperations {
     private SetOperations() {}
 
-    static NormalRelation of(Relation.SetOperation operation, NormalRelation left, NormalRelation right) {
+    static NormalRelation of(
+            Relation.SetOperation operation, NormalRelation left, NormalRelation right, SharedGroups stored) {
         if (operation.operator() == SetOperator.UNION) {
             if (operation.all()) {
                 return Unions.of(List.of(left, right), operation.types());
             }
             NormalRelation both = Unions.of(List.of(withRepeats(left), withRepeats(right)), operation.types());
-            return Aggregation.of(both.rows(), both.columns(), List.of());
+            return Aggregation.of(both.rows(), stored.simplest(both.rows(), both.columns()), List.of());
         }
         if (operation.operator() == SetOperator.INTERSECT
                 && Unions.order(operation.types().size()).compare(left, right) > 0) {
-            return of(operation, right, left);
+            return of(operation, right, left, stored);
         }
         int width = operation.types().size();
         NormalRelation both = Unions.of(
@@ -36,7 +37,7 @@ final class SetOperations {
         Term isLeft = both.columns().getLast();
         NormalRelation counted = Aggregation.of(
                 both.rows(),
-                both.columns().subList(0, width),
+                stored.simplest(both.rows(), both.columns().subList(0, width)),
                 List.of(count(isLeft), count(Terms.test(Function.NOT, isLeft))));
         Term inLeft = counted.columns().get(width);
         Term inRight = counted.columns().get(width + 1);

@@ -76,7 +76,19 @@ public final class SharedGroups {
                 uses.computeIfAbsent(group, _ -> new ArrayList<>()).addAll(more));
     }
 
-    NormalRelation aggregate(String view, Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+    /** The keys, with what the branches of a union compute alike lifted above it, unless groups are stored by them as they stand. */
+    List<Term> simplest(Rows rows, List<Term> keys) {
+        List<Term> lifted = Unions.withFormulasLifted(keys);
+        return lifted.equals(keys)
+                        || groupOf(Aggregation.of(rows, keys, List.of()))
+                                .filter(id -> isStored(id) || isStored(id.outlineAlone()))
+                                .isPresent()
+                ? keys
+                : lifted;
+    }
+
+    NormalRelation aggregate(String view, Rows rows, List<Term> writtenKeys, List<Aggregation.Call> calls) {
+        List<Term> keys = simplest(rows, writtenKeys);
         NormalRelation written = Aggregation.of(rows, keys, calls);
         if (readsStoredGroups(written)) {
             return noted(view, written, false);

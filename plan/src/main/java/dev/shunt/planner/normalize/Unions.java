@@ -66,6 +66,60 @@ final class Unions {
         return union.with(columns);
     }
 
+    /**
+     * The same keys, where one that every branch computes alike from the others is a formula over those. Groups then need not store it.
+     *
+     * <p>Safety: each is the same value as before. Whether the others determine it is for the groups to find out.
+     */
+    static List<Term> withFormulasLifted(List<Term> keys) {
+        return keys.stream().map(key -> overOthers(key, keys).orElse(key)).toList();
+    }
+
+    private static Optional<Term> overOthers(Term key, List<Term> keys) {
+        if (!(key instanceof Term.Leaf leaf
+                && leaf.attribute() instanceof Attribute.Choice choice
+                && !choice.terms().isEmpty()
+                && choice.terms().getFirst() instanceof Term.Call first)) {
+            return Optional.empty();
+        }
+        var arguments = new ArrayList<Term>();
+        for (int i = 0; i < first.arguments().size(); i++) {
+            var terms = new ArrayList<Term>();
+            for (Term term : choice.terms()) {
+                if (!(term instanceof Term.Call call && isAlike(call, first))) {
+                    return Optional.empty();
+                }
+                terms.add(call.argument(i));
+            }
+            Term argument = columnOf(leaf.instance(), terms, first.argument(i).type());
+            Optional<Term> lifted = argument instanceof Term.Literal
+                    ? Optional.of(argument)
+                    : overOthers(argument, keys)
+                            .or(() -> keys.stream().filter(argument::equals).findFirst());
+            if (lifted.isEmpty()) {
+                return Optional.empty();
+            }
+            arguments.add(lifted.get());
+        }
+        return Optional.of(Terms.call(first.function(), first.type(), arguments));
+    }
+
+    private static boolean isAlike(Term.Call one, Term.Call other) {
+        return one.function() == other.function()
+                && one.type().equals(other.type())
+                && kindsOf(one).equals(kindsOf(other));
+    }
+
+    private static List<Type.Kind> kindsOf(Term.Call call) {
+        return call.arguments().stream().map(argument -> argument.type().kind()).toList();
+    }
+
+    /** A constant that every branch carries, such as the time of a build, stays out of all state below. */
+    private static Term columnOf(Instance union, List<Term> terms, Type type) {
+        boolean isConstant = terms.stream().distinct().count() == 1 && terms.getFirst() instanceof Term.Literal;
+        return isConstant ? terms.getFirst() : union.leaf(new Attribute.Choice(List.copyOf(terms), type));
+    }
+
     private static List<Type> typesOf(NormalRelation block) {
         return block.columns().stream().map(Term::type).toList();
     }
@@ -170,9 +224,7 @@ final class Unions {
             List<Term> terms = branches.stream()
                     .map(branch -> branch.columns().get(columns.size()))
                     .toList();
-            // A constant that every branch carries, such as the time of a build, stays out of all state below.
-            boolean isConstant = terms.stream().distinct().count() == 1 && terms.getFirst() instanceof Term.Literal;
-            columns.add(isConstant ? terms.getFirst() : Instance.of(union).leaf(new Attribute.Choice(terms, type)));
+            columns.add(columnOf(Instance.of(union), terms, type));
         }
         return new NormalRelation(Rows.of(union), columns);
     }

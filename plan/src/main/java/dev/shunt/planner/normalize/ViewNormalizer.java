@@ -117,7 +117,7 @@ final class ViewNormalizer {
                 yield Draft.safe(rankings.expand(input.block(), evaluate(expand.count(), input)));
             }
             case Relation.SetOperation set ->
-                Draft.safe(SetOperations.of(set, evaluated(set.left()), evaluated(set.right())));
+                Draft.safe(SetOperations.of(set, evaluated(set.left()), evaluated(set.right()), sharedGroups));
             case Relation.Sort sort -> sort(sort);
         };
     }
