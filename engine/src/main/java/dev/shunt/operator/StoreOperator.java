@@ -9,6 +9,7 @@ import dev.shunt.work.WorkContext;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
@@ -31,9 +32,23 @@ public interface StoreOperator {
         return apply(before, additions, new BitSet(), runs, work);
     }
 
+    /** The changes alone, where no state is to be kept. The additions are the difference of two states, and may be dense. */
+    default BatchCursor changes(
+            Map<String, Trace> before, Map<String, Trace> additions, BitSet columns, RunStore runs, WorkContext work) {
+        return apply(before, additions, columns, runs, work);
+    }
+
     /** A state that was kept for another shape of the store, or for the origin of a fork, without what this one does not name. */
     default Map<String, Trace> adopt(Map<String, Trace> state) {
         return state;
+    }
+
+    /**
+     * The traces of a state that are multisets of all that has been added, if the store's rows follow from those alone. One state is then
+     * another with the difference of their runs {@linkplain #changes added}. Empty if they are not.
+     */
+    default Optional<Map<String, Trace>> multisets(Map<String, Trace> state) {
+        return Optional.empty();
     }
 
     /** Every weight is positive. A patch can make that of a part's row negative for a time, and such a row is not shown. */

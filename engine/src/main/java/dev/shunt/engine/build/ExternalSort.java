@@ -9,6 +9,7 @@ import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.IntFunction;
 
 /** Adds up any number of rows, which come in any order, into a trace. It gives only empty batches. */
@@ -77,6 +78,11 @@ final class ExternalSort implements BatchCursor {
 
     /** Its rows, once it has ended. */
     StoreRows built() {
-        return merge == null ? StoreRows.NONE : StoreRows.of(merge.merged());
+        return trace().map(StoreRows::of).orElse(StoreRows.NONE);
+    }
+
+    /** The same, unless there are none. */
+    Optional<Trace> trace() {
+        return Optional.ofNullable(merge).map(RunMerge::merged).filter(sum -> sum.storedRows() > 0);
     }
 }

@@ -1,7 +1,6 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.batch.BatchCursor;
-import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
@@ -17,8 +16,6 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.function.BiFunction;
-import java.util.function.IntFunction;
 import java.util.function.Supplier;
 
 /** What one pass gives on one shard, for any range of its source's keys. Any threads may read it. */
@@ -145,11 +142,10 @@ sealed interface PassRows {
 
         @Override
         public BatchCursor read(PositionRange piece, WorkContext work) {
-            BiFunction<BatchCursor, IntFunction<BatchShape>, ExternalSort> sorts =
-                    (rows, shape) -> new ExternalSort(rows, shape, runs, bufferBytes, work);
+            var scratch = new Scratch(runs, bufferBytes, work);
             if (scanned.source instanceof Source.Stored(StoreId id)) {
                 // Only a join needs its changes in order. Those that come to nothing cancel in the shuffle's buffer.
-                return stores.get(id).touchedRows(piece, scanned.columns, sorts, work);
+                return stores.get(id).changes(piece, scanned.columns, scratch);
             }
             var transitions = new HashMap<StoreId, SourceOperator.Transition>();
             var steps = new ArrayList<Supplier<BatchCursor>>();
@@ -158,7 +154,7 @@ sealed interface PassRows {
                     transitions.put(id, store.withoutChanges());
                 } else {
                     steps.add(() ->
-                            store.find(piece, scanned.columnsOf(id), sorts, work, found -> transitions.put(id, found)));
+                            store.find(piece, scanned.columnsOf(id), scratch, found -> transitions.put(id, found)));
                 }
             });
             steps.add(() -> scanned.operator.changes(transitions::get, work));

@@ -23,9 +23,8 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.function.BiFunction;
 import java.util.function.Consumer;
-import java.util.function.IntFunction;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -35,6 +34,8 @@ import java.util.stream.Stream;
  */
 final class StoreDifference {
     private final Store store;
+    private final StoreOperator operator;
+    private final Map<String, Trace> stateBefore;
     private final StoreRows before;
     private final StoreRows after;
     final Map<String, Trace> onlyBefore;
@@ -42,6 +43,8 @@ final class StoreDifference {
 
     StoreDifference(Store store, StoreOperator operator, Map<String, Trace> before, Map<String, Trace> after) {
         this.store = store;
+        this.operator = operator;
+        stateBefore = before;
         this.before = operator.rows(before);
         this.after = operator.rows(after);
         onlyBefore = without(before, after);
@@ -68,42 +71,68 @@ final class StoreDifference {
         return unshared().mapToLong(Trace::storedRows).sum();
     }
 
-    /**
-     * Finds the changes within a range. The cursor gives only empty batches, and hands over the result at its end.
-     *
-     * @param sorts makes a builder of some rows, given their shape for each width
-     */
-    BatchCursor find(
-            PositionRange range,
-            BitSet needed,
-            BiFunction<BatchCursor, IntFunction<BatchShape>, ExternalSort> sorts,
-            WorkContext work,
-            Consumer<SourceOperator.Transition> result) {
+    /** Finds the changes within a range. The cursor gives only empty batches, and hands over the result at its end. */
+    BatchCursor find(PositionRange range, BitSet needed, Scratch scratch, Consumer<SourceOperator.Transition> result) {
         ExternalSort changes =
-                sorts.apply(touchedRows(range, needed, sorts, work), width -> shapeOfChanges(withKey(needed), width));
+                scratch.sort(changes(range, needed, scratch), width -> shapeOfChanges(withKey(needed), width));
         return BatchCursors.inTurn(List.of(() -> changes, () -> {
             result.accept(new SourceOperator.Transition(before, changes.built(), after));
             return () -> null;
         }));
     }
 
-    /** The new rows of all keys within a range that may have changed, and their old ones negated. */
-    BatchCursor touchedRows(
-            PositionRange range,
-            BitSet needed,
-            BiFunction<BatchCursor, IntFunction<BatchShape>, ExternalSort> sorts,
-            WorkContext work) {
+    /** The new rows within a range, less the old ones. It may have rows that cancel. */
+    BatchCursor changes(PositionRange range, BitSet needed, Scratch scratch) {
+        BitSet columns = withKey(needed);
+        BatchCursor rows = operator.multisets(onlyBefore)
+                .flatMap(lost ->
+                        operator.multisets(onlyAfter).map(gained -> applied(lost, gained, range, columns, scratch)))
+                .orElseGet(() -> ofTouchedKeys(range, columns, scratch));
+        return BatchCursors.map(rows, batch -> withAllColumns(batch, columns));
+    }
+
+    /** What an epoch would give that added the one's runs and retracted the other's. It reads only what those rows can change. */
+    private BatchCursor applied(
+            Map<String, Trace> lost, Map<String, Trace> gained, PositionRange range, BitSet columns, Scratch scratch) {
+        var shapes = new TreeMap<String, BatchShape>();
+        Stream.of(lost, gained).forEach(parts -> parts.forEach((name, part) -> shapes.put(name, part.shape())));
+        var net = new TreeMap<String, ExternalSort>();
+        var steps = new ArrayList<Supplier<BatchCursor>>();
+        shapes.forEach((name, shape) -> {
+            var all = new BitSet();
+            all.set(0, shape.width());
+            Function<Map<String, Trace>, BatchCursor> scan =
+                    parts -> parts.getOrDefault(name, Trace.empty(shape)).scan(range, all, scratch.work());
+            net.put(name, scratch.sort(BatchCursors.minus(scan.apply(gained), scan.apply(lost)), _ -> shape));
+            steps.add(() -> net.get(name));
+        });
+        steps.add(() -> {
+            var additions = new TreeMap<String, Trace>();
+            net.forEach((name, sort) -> sort.trace().ifPresent(part -> additions.put(name, part)));
+            return additions.isEmpty()
+                    ? BatchCursor.NONE
+                    : operator.changes(stateBefore, additions, columns, scratch.runs(), scratch.work());
+        });
+        return BatchCursors.inTurn(steps);
+    }
+
+    /** Looks up each key of the unshared runs in both states. That suits stores which have one row for a key. */
+    private BatchCursor ofTouchedKeys(PositionRange range, BitSet columns, Scratch scratch) {
+        WorkContext work = scratch.work();
         int keyWidth = store.keyColumns().size();
         var keyShape = new BatchShape(RowOrder.byKey(keyWidth), keyWidth, 0, new Combine.AddWeights());
         var keyColumns = new BitSet();
         keyColumns.set(0, keyWidth);
-        ExternalSort keys = sorts.apply(touchedKeys(range, work), _ -> keyShape);
+        ExternalSort sorted = scratch.sort(touchedKeys(range, work), _ -> keyShape);
         return BatchCursors.inTurn(List.of(
-                () -> keys,
-                () -> keys.built()
+                () -> sorted,
+                () -> sorted.built()
                         .read(List.of(PositionRange.ALL), keyColumns, work)
-                        .flatMap(batch ->
-                                rowsOf(Keys.ofSorted(keyShape.order(), keyWidth, batch), withKey(needed), work))));
+                        .flatMap(batch -> {
+                            Keys keys = Keys.ofSorted(keyShape.order(), keyWidth, batch);
+                            return BatchCursors.minus(
+                                    after.lookup(keys, columns, work), before.lookup(keys, columns, work));
+                        })));
     }
 
     private BitSet withKey(BitSet needed) {
@@ -139,14 +168,11 @@ final class StoreDifference {
     }
 
     /** A run must have every column, so those that nobody reads are NULL. */
-    private BatchCursor rowsOf(Keys keys, BitSet columns, WorkContext work) {
-        BatchCursor both = BatchCursors.minus(after.lookup(keys, columns, work), before.lookup(keys, columns, work));
-        return BatchCursors.map(both, rows -> {
-            Vector nulls = Vectors.nulls(rows.size());
-            var all = new Vector[rows.columns().length];
-            Arrays.setAll(all, column -> columns.get(column) ? rows.columns()[column] : nulls);
-            return new WeightedBatch(all, rows.weights(), rows.size());
-        });
+    private static WeightedBatch withAllColumns(WeightedBatch rows, BitSet columns) {
+        Vector nulls = Vectors.nulls(rows.size());
+        var all = new Vector[rows.columns().length];
+        Arrays.setAll(all, column -> columns.get(column) ? rows.columns()[column] : nulls);
+        return new WeightedBatch(all, rows.weights(), rows.size());
     }
 
     private BatchShape shapeOfChanges(BitSet columns, int width) {

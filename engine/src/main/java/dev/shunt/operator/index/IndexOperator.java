@@ -106,6 +106,11 @@ public final class IndexOperator implements StoreOperator {
         return Update.of(StoreOperator.sum(before, additions, work), () -> null);
     }
 
+    @Override
+    public Optional<Map<String, Trace>> multisets(Map<String, Trace> state) {
+        return Optional.of(state);
+    }
+
     /** A check's rows are in order only within each width. */
     @Override
     public StoreRows rows(Map<String, Trace> state) {

@@ -221,7 +221,8 @@ final class PageCache {
             slices = pass.scan(range(page, page));
             end = page.end;
             suffix = page.before.suffix;
-            coarse = page.stored == null && pass.goal() != RankingPass.Goal.CHANGES;
+            coarse = page.stored == null
+                    && (pass.goal() == RankingPass.Goal.ATTACH || pass.goal() == RankingPass.Goal.READ);
             page.size = 0;
             page.changed = false;
             page.before.summary = null;

@@ -44,7 +44,7 @@ final class PagedPartition extends StagedCursor {
             computed = true;
             return new DirtyPages(calculation, pass, pages, range);
         }
-        if (pass.goal() != RankingPass.Goal.READ) {
+        if (pass.goal() == RankingPass.Goal.CHANGES || pass.goal() == RankingPass.Goal.ATTACH) {
             pages.save();
         }
         return null;

@@ -19,6 +19,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 
 /**
  * Keeps a {@link Store.Ranking}. Its one part has the rows as they were fed, and then the values that order them. Ties are ordered by the
@@ -73,6 +74,12 @@ public final class RankingOperator implements StoreOperator {
         return update(RankingPass.Goal.ATTACH, before, rowsOf(additions), new BitSet(), work);
     }
 
+    @Override
+    public BatchCursor changes(
+            Map<String, Trace> before, Map<String, Trace> additions, BitSet columns, RunStore runs, WorkContext work) {
+        return update(RankingPass.Goal.DIFFERENCE, before, rowsOf(additions), columns, work);
+    }
+
     private Update update(
             RankingPass.Goal goal, Map<String, Trace> before, Trace added, BitSet columns, WorkContext work) {
         if (added == null) {
@@ -92,7 +99,7 @@ public final class RankingOperator implements StoreOperator {
         given.set(0, store.keyWidth());
         BitSet read = given.get(0, fedWidth);
         switch (goal) {
-            case CHANGES -> read.set(0, width);
+            case CHANGES, DIFFERENCE -> read.set(0, width);
             case READ -> calculation.addColumns(width, read);
             case ATTACH -> {}
         }
@@ -104,6 +111,12 @@ public final class RankingOperator implements StoreOperator {
     public Map<String, Trace> adopt(Map<String, Trace> state) {
         Trace rows = rowsOf(state);
         return rows == null ? Map.of() : state(rows, pagesOf(state));
+    }
+
+    @Override
+    public Optional<Map<String, Trace>> multisets(Map<String, Trace> state) {
+        Trace rows = rowsOf(state);
+        return Optional.of(rows == null ? Map.of() : state(rows, noPages));
     }
 
     @Override

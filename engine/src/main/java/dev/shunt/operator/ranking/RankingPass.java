@@ -31,6 +31,8 @@ record RankingPass(
     enum Goal {
         /** The new state, and how the rows change. */
         CHANGES,
+        /** How the rows change, and no state. */
+        DIFFERENCE,
         /** The new state alone. */
         ATTACH,
         READ

@@ -31,7 +31,7 @@ final class RankingUpdate extends PartitionStages implements StoreOperator.Updat
     BatchCursor ofSmall(WeightedBatch added) {
         Keys keys = Keys.ofSorted(pass.shape().order(), pass.shape().partitionWidth(), added);
         var large = new boolean[keys.size()];
-        if (operator.keepsPages()) {
+        if (operator.keepsPages() && pass.goal() != RankingPass.Goal.DIFFERENCE) {
             int most =
                     pass.goal() == RankingPass.Goal.ATTACH ? pass.work().sizes().blockRows() : 2 * pass.pageRows();
             for (int key = 0; key < large.length; key++) {

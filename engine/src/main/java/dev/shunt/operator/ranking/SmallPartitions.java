@@ -4,10 +4,12 @@ import dev.shunt.algebra.RankKind;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
+import dev.shunt.batch.Positions;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 
@@ -71,8 +73,21 @@ final class SmallPartitions extends StagedCursor {
             count += large[key] ? 0 : 1;
         }
         lookedUp[count] = large.length;
-        depth = operator.keepsPages() ? 2 * pass.pageRows() : depthUpTo(operator.store());
+        depth = operator.keepsPages() ? depthOfWhole() : depthUpTo(operator.store());
         lookup = pass.stored().lookupFirst(keys.select(lookedUp, count), depth, pass.read(), pass.work());
+    }
+
+    /** Pages must be kept up by an update. Otherwise a partition is read whole unless that costs more than a few pages for each change. */
+    private int depthOfWhole() {
+        long forOneChange = 2L * pass.pageRows();
+        return (int)
+                (pass.goal() == RankingPass.Goal.DIFFERENCE
+                        ? Math.max(
+                                forOneChange,
+                                Math.min(
+                                        4 * forOneChange * added.size() / large.length,
+                                        pass.work().sizes().bufferRows() / 4))
+                        : forOneChange);
     }
 
     /** Each row that is retracted lets one more move up. */
@@ -146,10 +161,13 @@ final class SmallPartitions extends StagedCursor {
         long rows = 0;
         long bytes = 0;
         for (WeightedBatch batch = lookup.next(); batch != null; batch = lookup.next()) {
-            if (batch.size() == 0) {
+            int[] found = batch.size() == 0 ? null : lookup.keyIndexes();
+            int skipped = Positions.first(0, batch.size(), row -> !large[lookedUp[found[row]]]);
+            if (skipped == batch.size()) {
                 continue;
             }
-            int[] keyOfRow = lookup.keyIndexes();
+            int[] keyOfRow = skipped == 0 ? found : Arrays.copyOfRange(found, skipped, batch.size());
+            batch = skipped == 0 ? batch : batch.slice(skipped, batch.size());
             for (int row = 0; row < batch.size(); row++) {
                 int key = lookedUp[keyOfRow[row]];
                 storedRows[key]++;
@@ -162,6 +180,8 @@ final class SmallPartitions extends StagedCursor {
             if (unfinished > first && (rows >= pass.work().sizes().batchRows() || bytes > PartitionStages.MOST_BYTES)) {
                 return unfinished;
             }
+            // Its further rows are passed over, as they would not fit.
+            large[unfinished] |= bytes > PartitionStages.MOST_BYTES;
         }
         return large.length;
     }
