@@ -11,6 +11,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.LoanMessage;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.changelog.ShardChangelog;
 import dev.shunt.engine.changelog.Stamp;
@@ -107,6 +108,10 @@ public interface ToWorker {
 
     /** The rows of backfills. An endpoint has a lane of its own, so no epoch waits behind them. */
     Endpoint<Exchange, Void> SHUFFLE = new Endpoint<>("shuffle", Exchange.class, Void.class);
+
+    /** Between a shard's leader and a follower that scans pieces of its backfills. */
+    @Since(Lending.LEVEL)
+    Endpoint<Lending, Void> LEND = new Endpoint<>("lend", Lending.class, Void.class);
 
     Endpoint<OpenScan, Page> OPEN_SCAN = new Endpoint<>("open-scan", OpenScan.class, Page.class);
     Endpoint<ReadChangelog, ChangelogHead> CHANGELOG_HEAD =
@@ -321,6 +326,10 @@ public interface ToWorker {
     record Discard(Fence fence, ShardId shard, CheckpointId replicated) {}
 
     record Exchange(long generation, byte[] message) {}
+
+    record Lending(long generation, LoanMessage message) {
+        public static final int LEVEL = 6;
+    }
 
     /**
      * @param keyPrefix a row from {@code RowCodec}

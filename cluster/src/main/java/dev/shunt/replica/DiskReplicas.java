@@ -10,7 +10,9 @@ import dev.shunt.replica.local.Replica;
 import dev.shunt.replica.local.Resources;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
+import dev.shunt.storage.state.SavedState;
 import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
@@ -176,6 +178,18 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     @Override
     public CompletableFuture<ShardState> lead(ShardId shard, CheckpointId recorded) {
         return saves.lead(shard, recorded);
+    }
+
+    @Override
+    public CompletableFuture<StateSnapshot> read(ShardId shard, CheckpointId earliest) {
+        Replica replica = replicas.get(shard);
+        if (replica == null) {
+            return CompletableFuture.failedFuture(new StorageException("There is no replica of " + shard));
+        }
+        return replica.inspect((files, _) -> SavedState.open(
+                files,
+                files.newestFrom(earliest)
+                        .orElseThrow(() -> new StorageException("The replica of " + shard + " lacks " + earliest))));
     }
 
     @Override

@@ -2,6 +2,7 @@ package dev.shunt.replica;
 
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.state.HeldRun;
 import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.NodeId;
@@ -33,6 +34,12 @@ public interface ShardReplicas {
 
     /** Opens a replica for work at this recorded checkpoint, closing any earlier state. Fails unless it holds it. */
     CompletableFuture<ShardState> lead(ShardId shard, CheckpointId recorded);
+
+    /**
+     * Opens a replica for reading, at this checkpoint or a later one of the same generation, recorded or not. Fails unless it holds
+     * one. Its files stay until the result is closed, or the replica is discarded.
+     */
+    CompletableFuture<StateSnapshot> read(ShardId shard, CheckpointId earliest);
 
     /**
      * Cuts a checkpoint of a led shard at its last seal, before returning. Then, while work goes on, stages it here and

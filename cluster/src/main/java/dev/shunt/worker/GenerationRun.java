@@ -6,6 +6,9 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.LoanMessage;
+import dev.shunt.engine.build.OtherReplicas;
+import dev.shunt.engine.build.SavedShard;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.load.LoadFiles;
 import dev.shunt.loop.Futures;
@@ -31,10 +34,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
 /** This node's part in one generation. Orders must come in sequence, so a late or doubled one changes nothing. */
@@ -45,6 +52,7 @@ final class GenerationRun {
     private final ShardReplicas replicas;
     private final LoadFiles loadFiles;
     private final EpochStates epochs;
+    private final IntSupplier featureLevel;
     private final List<ShardId> led;
     private final Map<NodeId, Long> brokenConnections = new HashMap<>();
     private final SortedMap<ShardId, ShardState> states = new TreeMap<>();
@@ -72,7 +80,9 @@ final class GenerationRun {
             Transport transport,
             ShardReplicas replicas,
             LoadFiles loadFiles,
-            EpochStates epochs) {
+            EpochStates epochs,
+            IntSupplier featureLevel) {
+        this.featureLevel = featureLevel;
         this.start = start;
         this.threads = threads;
         this.transport = transport;
@@ -115,7 +125,8 @@ final class GenerationRun {
                             threads.compute(),
                             threads.builds().sendingBy((to, message) -> {
                                 var _ = send(to, ToWorker.SHUFFLE, message);
-                            }));
+                            }),
+                            new Lending());
                 },
                 threads.loop());
     }
@@ -145,6 +156,13 @@ final class GenerationRun {
         Engine current = engine;
         if (current != null) {
             current.receiveBuilt(from, message);
+        }
+    }
+
+    void receive(NodeId from, LoanMessage message) {
+        Engine current = engine;
+        if (current != null) {
+            current.receive(from, message);
         }
     }
 
@@ -199,10 +217,24 @@ final class GenerationRun {
                         order.parent(),
                         order.checkpoint(),
                         order.followers().get(shard))
-                .thenApply(save -> new Saved(
-                        Map.of(shard, save.holders()),
-                        Map.of(shard, disk.weigh(order.migrations(), save.runs())),
-                        Map.of(shard, disk.kept())));
+                .thenApply(save -> {
+                    SortedSet<NodeId> helpers =
+                            mayHelp(order.followers().get(shard).all());
+                    var holders = new TreeSet<>(helpers);
+                    holders.retainAll(save.holders());
+                    engine.saved(shard, new SavedShard(order.after().number(), order.checkpoint(), helpers, holders));
+                    return new Saved(
+                            Map.of(shard, save.holders()),
+                            Map.of(shard, disk.weigh(order.migrations(), save.runs())),
+                            Map.of(shard, disk.kept()));
+                });
+    }
+
+    /** A loan is never taken back, so it goes only to a node whose failure ends the generation. */
+    private SortedSet<NodeId> mayHelp(Set<NodeId> followers) {
+        var helpers = new TreeSet<>(followers);
+        helpers.retainAll(featureLevel.getAsInt() >= ToWorker.Lending.LEVEL ? brokenConnections.keySet() : Set.of());
+        return helpers;
     }
 
     CompletableFuture<Saved> saved(CheckpointId checkpoint) {
@@ -318,12 +350,31 @@ final class GenerationRun {
     }
 
     private CompletableFuture<Void> send(NodeId to, Endpoint<ToWorker.Exchange, Void> endpoint, byte[] message) {
-        return transport
-                .send(to, endpoint, new ToWorker.Exchange(generation(), message))
-                .exceptionally(_ -> {
-                    messageLost = true;
-                    return null;
-                });
+        return watched(transport.send(to, endpoint, new ToWorker.Exchange(generation(), message)));
+    }
+
+    private CompletableFuture<Void> watched(CompletableFuture<Void> sending) {
+        return sending.exceptionally(_ -> {
+            messageLost = true;
+            return null;
+        });
+    }
+
+    private final class Lending implements OtherReplicas {
+        @Override
+        public void send(NodeId to, LoanMessage message) {
+            var _ = watched(transport.send(to, ToWorker.LEND, new ToWorker.Lending(generation(), message)));
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            threads.scans().execute(task);
+        }
+
+        @Override
+        public CompletableFuture<StateSnapshot> read(ShardId shard, CheckpointId earliest) {
+            return replicas.read(shard, earliest);
+        }
     }
 
     private void checkIdle(boolean inSequence) {

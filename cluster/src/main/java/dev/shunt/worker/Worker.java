@@ -154,6 +154,11 @@ public final class Worker {
                     .ifPresent(current -> current.receiveBuilt(from, rows.message()));
             return CompletableFuture.completedFuture(null);
         });
+        transport.serve(ToWorker.LEND, (from, lending) -> {
+            run.filter(current -> current.generation() == lending.generation())
+                    .ifPresent(current -> current.receive(from, lending.message()));
+            return CompletableFuture.completedFuture(null);
+        });
         transport.serve(ToWorker.EXCHANGE, (from, exchange) -> {
             run.filter(current -> current.generation() == exchange.generation())
                     .ifPresent(current -> current.receive(from, exchange.message()));
@@ -248,7 +253,7 @@ public final class Worker {
         links.watch(order.leaders(), threads.loop().now());
         endRun();
         upkeep.learn(order.checkpoint());
-        var next = new GenerationRun(order, threads, transport, replicas, loadFiles, epochs);
+        var next = new GenerationRun(order, threads, transport, replicas, loadFiles, epochs, readers::featureLevel);
         run = Optional.of(next);
         return next.begin(earlierRunsEnded);
     }

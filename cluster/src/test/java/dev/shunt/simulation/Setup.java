@@ -11,6 +11,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -20,6 +21,7 @@ import java.util.stream.IntStream;
  * @param longestThought how long a client may wait between its requests
  * @param encoding whether messages go through the codec
  * @param featureLevel the highest that the nodes say they have, which is lower during an upgrade
+ * @param cores present if backfills take time by their rows, and not by their tasks
  */
 record Setup(
         ClusterShape shape,
@@ -29,7 +31,8 @@ record Setup(
         Duration longestThought,
         int orders,
         boolean encoding,
-        int featureLevel) {
+        int featureLevel,
+        Optional<SimulatedCores.Model> cores) {
 
     /** A fill takes many epochs and several checkpoints here, with writes in most of them. */
     static Setup steady() {
@@ -41,7 +44,8 @@ record Setup(
                 ofMillis(400),
                 48,
                 false,
-                Format.featureLevel());
+                Format.featureLevel(),
+                Optional.empty());
     }
 
     Setup withNodes(int nodes) {
@@ -57,7 +61,8 @@ record Setup(
                 longestThought,
                 orders,
                 encoding,
-                featureLevel);
+                featureLevel,
+                cores);
     }
 
     Setup withShards(int count) {
@@ -69,27 +74,41 @@ record Setup(
                 longestThought,
                 orders,
                 encoding,
-                featureLevel);
+                featureLevel,
+                cores);
     }
 
     Setup withOrders(int count) {
-        return new Setup(shape, limits, hardware, slowestTask, longestThought, count, encoding, featureLevel);
+        return new Setup(shape, limits, hardware, slowestTask, longestThought, count, encoding, featureLevel, cores);
     }
 
     Setup withSlowestTask(Duration other) {
-        return new Setup(shape, limits, hardware, other, longestThought, orders, encoding, featureLevel);
+        return new Setup(shape, limits, hardware, other, longestThought, orders, encoding, featureLevel, cores);
     }
 
     Setup atFeatureLevel(int level) {
-        return new Setup(shape, limits, hardware, slowestTask, longestThought, orders, encoding, level);
+        return new Setup(shape, limits, hardware, slowestTask, longestThought, orders, encoding, level, cores);
     }
 
     Setup with(Limits other) {
-        return new Setup(shape, other, hardware, slowestTask, longestThought, orders, encoding, featureLevel);
+        return new Setup(shape, other, hardware, slowestTask, longestThought, orders, encoding, featureLevel, cores);
     }
 
     Setup with(SimulatedReplicas.Hardware other) {
-        return new Setup(shape, limits, other, slowestTask, longestThought, orders, encoding, featureLevel);
+        return new Setup(shape, limits, other, slowestTask, longestThought, orders, encoding, featureLevel, cores);
+    }
+
+    Setup with(SimulatedCores.Model other) {
+        return new Setup(
+                shape,
+                limits,
+                hardware,
+                slowestTask,
+                longestThought,
+                orders,
+                encoding,
+                featureLevel,
+                Optional.of(other));
     }
 
     static Setup draw(World world) {
@@ -109,7 +128,8 @@ record Setup(
                 ofMillis(nodes * world.pick(List.of(250L, 600L, 3_000L))),
                 world.between(4, 30),
                 world.chance(0.05),
-                Format.featureLevel());
+                Format.featureLevel(),
+                Optional.empty());
     }
 
     private static ClusterShape shape(int nodes, int hosts, int shards) {

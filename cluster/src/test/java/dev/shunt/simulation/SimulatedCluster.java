@@ -6,7 +6,6 @@ import static java.time.Duration.ofSeconds;
 import dev.shunt.admin.SinkHost;
 import dev.shunt.coordinator.CoordinatorService;
 import dev.shunt.engine.build.BuildResources;
-import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.gateway.EventDrivenGateway;
 import dev.shunt.gateway.RelayingTransport;
 import dev.shunt.health.Canaries;
@@ -55,6 +54,7 @@ final class SimulatedCluster implements Observer {
         if (!World.TRACING) {
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.coordinator", "off");
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.worker", "off");
+            System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.engine.build", "off");
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.load", "off");
             System.setProperty("org.slf4j.simpleLogger.log.dev.shunt.health", "off");
         }
@@ -80,6 +80,9 @@ final class SimulatedCluster implements Observer {
 
     /** For the processes that start from now on. */
     Duration timeToWarmUp = Duration.ZERO;
+
+    /** Of the {@link SimulatedCores}, where it is not 1. */
+    final Map<NodeId, Double> speeds = new HashMap<>();
 
     final Map<NodeId, Capacity> capacities = new HashMap<>();
 
@@ -236,8 +239,7 @@ final class SimulatedCluster implements Observer {
                 process.newPool(setup.slowestTask()),
                 background,
                 background,
-                new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10)
-                        .within(NodeLimit.NONE.leaving(trailOf(node)).counting(world::overwhelms)),
+                buildsOf(process),
                 Credits.unlimited());
         var worker = new Worker(
                 process.incarnation(),
@@ -269,6 +271,15 @@ final class SimulatedCluster implements Observer {
         var client = new Client(world, audits, gateway, loads);
         members.put(node, new Member(process, coordinatorThread, replicas, client, worker));
         traffic.join(client);
+    }
+
+    private BuildResources buildsOf(NodeProcess process) {
+        NodeId node = process.node();
+        BuildResources builds = setup.cores()
+                .map(model -> new SimulatedCores(model, process.newThread(), () -> speeds.getOrDefault(node, 1.0))
+                        .resources())
+                .orElseGet(() -> new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10));
+        return builds.within(builds.limit().leaving(trailOf(node)).counting(world::overwhelms));
     }
 
     private void startCanaries(NodeProcess process) {

@@ -7,6 +7,9 @@ import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.BulkBuilder;
+import dev.shunt.engine.build.LoanMessage;
+import dev.shunt.engine.build.OtherReplicas;
+import dev.shunt.engine.build.SavedShard;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.changelog.ShardChangelog;
 import dev.shunt.engine.changelog.Stamp;
@@ -65,6 +68,18 @@ public final class Engine {
             Outbox outbox,
             Executor executor,
             BuildResources resources) {
+        this(self, leaders, led, outbox, executor, resources, OtherReplicas.NONE);
+    }
+
+    /** With followers that may scan pieces of its backfills, and leaders whose pieces it may scan. */
+    public Engine(
+            NodeId self,
+            List<NodeId> leaders,
+            Map<ShardId, ShardState> led,
+            Outbox outbox,
+            Executor executor,
+            BuildResources resources,
+            OtherReplicas replicas) {
         for (int shard = 0; shard < leaders.size(); shard++) {
             if (leaders.get(shard).equals(self) != led.containsKey(new ShardId(shard))) {
                 throw new IllegalArgumentException(self + " has the states " + led.keySet() + " under " + leaders);
@@ -78,7 +93,7 @@ public final class Engine {
         this.compiler = new ProgramCompiler(leaders.size(), resources.sizes());
         this.tasks = new Tasks(executor);
         this.exchange = new Exchange(self, leaders, outbox, resources.sizes());
-        this.builder = new BulkBuilder(self, leaders, led.keySet(), resources);
+        this.builder = new BulkBuilder(self, leaders, led.keySet(), resources, replicas);
         this.backfills = new Backfills(builder, shards.values());
     }
 
@@ -164,6 +179,16 @@ public final class Engine {
     /** Like {@link #receive}, for what a peer gave the outbox of its {@link BuildResources}. */
     public void receiveBuilt(NodeId from, byte[] message) {
         builder.receive(from, message);
+    }
+
+    /** Like {@link #receive}, for what a peer gave its {@link OtherReplicas}. */
+    public void receive(NodeId from, LoanMessage message) {
+        builder.receive(from, message);
+    }
+
+    /** From now on its followers may scan pieces of the backfills that this checkpoint has. */
+    public void saved(ShardId shard, SavedShard saved) {
+        builder.saved(shard, saved);
     }
 
     private Shard shard(ShardId id) {

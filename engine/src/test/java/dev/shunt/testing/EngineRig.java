@@ -16,12 +16,17 @@ import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.LoanMessage;
+import dev.shunt.engine.build.OtherReplicas;
+import dev.shunt.engine.build.SavedShard;
 import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.operator.table.ShardWrites;
+import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -37,6 +42,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
@@ -63,6 +69,7 @@ public final class EngineRig implements AutoCloseable {
     private long epoch;
     private boolean failsOver;
     private int rangesSaved;
+    private int loans;
     private long rowsChanged;
     private NodeLimit limit = NodeLimit.NONE;
     private WorkContext pool = WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD);
@@ -117,7 +124,25 @@ public final class EngineRig implements AutoCloseable {
                             limit,
                             pool,
                             (to, message) -> scheduler.deliver(
-                                    () -> started.get(to.number()).receiveBuilt(self, message)))));
+                                    () -> started.get(to.number()).receiveBuilt(self, message))),
+                    new OtherReplicas() {
+                        @Override
+                        public void send(NodeId to, LoanMessage message) {
+                            loans += message instanceof LoanMessage.Loan ? 1 : 0;
+                            scheduler.deliver(() -> started.get(to.number()).receive(self, message));
+                        }
+
+                        @Override
+                        public void execute(Runnable task) {
+                            scheduler.execute(task);
+                        }
+
+                        @Override
+                        public CompletableFuture<StateSnapshot> read(ShardId shard, CheckpointId earliest) {
+                            return CompletableFuture.supplyAsync(
+                                    ((MemoryState) opened.get(shard.number()))::saved, scheduler);
+                        }
+                    }));
         }
         states = opened;
         engines = started;
@@ -149,6 +174,30 @@ public final class EngineRig implements AutoCloseable {
 
     public int rangesSaved() {
         return rangesSaved;
+    }
+
+    /** How often a follower has been given pieces to scan. */
+    public int loans() {
+        return loans;
+    }
+
+    /** Takes a checkpoint of each shard, which all other nodes hold. With tiny sizes every third epoch does. */
+    public void saveOnFollowers() {
+        for (int shard = 0; shard < states.size(); shard++) {
+            ((MemoryState) states.get(shard)).checkpoint();
+        }
+        tellOfCheckpoint();
+    }
+
+    private void tellOfCheckpoint() {
+        for (int shard = 0; shard < states.size(); shard++) {
+            var followers = new TreeSet<>(
+                    IntStream.range(0, nodes).mapToObj(NodeId::new).toList());
+            followers.remove(new NodeId(shard % nodes));
+            followers.removeIf(node -> node.number() >= states.size());
+            engines.get(shard % nodes)
+                    .saved(new ShardId(shard), new SavedShard(epoch, CheckpointId.ORIGIN, followers, followers));
+        }
     }
 
     /** {@code slots} holds a value for each of the table's slots. */
@@ -216,6 +265,9 @@ public final class EngineRig implements AutoCloseable {
         scheduler.await(CompletableFuture.allOf(states.stream()
                 .map(state -> CompletableFuture.runAsync(() -> seal(state), scheduler))
                 .toArray(CompletableFuture[]::new)));
+        if (scheduler instanceof RigScheduler.Seeded && states.stream().allMatch(this::isSavedNow)) {
+            tellOfCheckpoint();
+        }
         EpochOutcome sum = sum(outcomes.stream().map(CompletableFuture::join).toList());
         rowsChanged += sum.rowsChanged();
         dataflow = next;
@@ -229,9 +281,13 @@ public final class EngineRig implements AutoCloseable {
     /** With tiny sizes, shards in memory often move their runs to files, so that reads meet both kinds. */
     private void seal(ShardState state) {
         state.seal().close();
-        if (state instanceof MemoryState inMemory && !pool.sizes().equals(Sizes.STANDARD) && epoch % 3 == 0) {
-            inMemory.checkpoint();
+        if (isSavedNow(state)) {
+            ((MemoryState) state).checkpoint();
         }
+    }
+
+    private boolean isSavedNow(ShardState state) {
+        return state instanceof MemoryState && !pool.sizes().equals(Sizes.STANDARD) && epoch % 3 == 0;
     }
 
     /** Runs an epoch in which the fills stand still. */

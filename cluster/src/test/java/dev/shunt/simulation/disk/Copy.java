@@ -1,6 +1,7 @@
 package dev.shunt.simulation.disk;
 
 import dev.shunt.storage.CheckpointId;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -21,6 +22,15 @@ public record Copy(Image installed, List<Image> staged) {
                 .filter(file ->
                         file.id().equals(checkpoint) && reach(file.parent()).isPresent())
                 .findFirst();
+    }
+
+    /** The newest that it holds of that one's generation, unless that is an earlier one. */
+    Optional<Image> newestFrom(CheckpointId earliest) {
+        return Stream.concat(Stream.of(installed), staged.stream())
+                .map(Image::id)
+                .filter(id -> id.generation() == earliest.generation() && !id.precedes(earliest))
+                .flatMap(id -> reach(id).stream())
+                .max(Comparator.comparingLong(image -> image.id().number()));
     }
 
     Copy stage(Image file) {

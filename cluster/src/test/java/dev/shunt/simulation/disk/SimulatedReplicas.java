@@ -11,6 +11,7 @@ import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
+import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.state.StateResources;
 import dev.shunt.testing.RandomSizes;
@@ -30,6 +31,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Disk operations take time, keep their order and may fail. Files travel over the simulated network. */
 public final class SimulatedReplicas implements ShardReplicas {
@@ -50,6 +52,7 @@ public final class SimulatedReplicas implements ShardReplicas {
     private final EventLoop thread;
     private final StateResources resources;
     private final SortedMap<ShardId, List<LedState>> led = new TreeMap<>();
+    private final List<LedState> readers = new ArrayList<>();
     private Duration busyUntil = Duration.ZERO;
 
     public SimulatedReplicas(
@@ -97,6 +100,20 @@ public final class SimulatedReplicas implements ShardReplicas {
             disk.put(shard, disk.get(shard).install(recorded));
             statesOf(shard).add(new LedState(world, shard, disk.get(shard).installed(), resources));
             return statesOf(shard).getLast();
+        });
+    }
+
+    @Override
+    public CompletableFuture<StateSnapshot> read(ShardId shard, CheckpointId earliest) {
+        return unreliably(() -> {
+            Image image = disk.get(shard)
+                    .newestFrom(earliest)
+                    .orElseThrow(() -> new StorageException("the replica does not hold the checkpoint"));
+            world.count("disk: a follower opened a checkpoint", transport.self(), shard);
+            readers.add(new LedState(world, shard, image, resources));
+            StateSnapshot snapshot = readers.getLast().seal();
+            readers.getLast().close();
+            return snapshot;
         });
     }
 
@@ -207,8 +224,7 @@ public final class SimulatedReplicas implements ShardReplicas {
     }
 
     public long openSnapshots() {
-        return led.values().stream()
-                .flatMap(List::stream)
+        return Stream.concat(led.values().stream().flatMap(List::stream), readers.stream())
                 .mapToLong(LedState::openSnapshots)
                 .sum();
     }

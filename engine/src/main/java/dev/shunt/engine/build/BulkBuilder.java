@@ -24,6 +24,8 @@ import java.util.stream.Collectors;
 
 /** One node's running backfills, for one generation. Safe from any thread. */
 public final class BulkBuilder {
+    private static final int MESSAGE_BYTES = 256 << 10;
+
     final BuildResources resources;
     final List<NodeId> leaders;
     final SortedSet<NodeId> peers;
@@ -33,7 +35,15 @@ public final class BulkBuilder {
     final ScanCounts counts = new ScanCounts();
     final WorkContext sharedByScans;
     volatile boolean scansArePaused;
+    volatile boolean isClosed;
     final ScanAdmission admission;
+    final Lender lender;
+    final Borrower borrower;
+
+    /** As in a {@link ScanGrant}. */
+    volatile Set<Integer> paced = Set.of();
+
+    private final NodeId self;
 
     private final Map<BackfillId, RunningBackfill> running = new ConcurrentSkipListMap<>();
 
@@ -49,7 +59,9 @@ public final class BulkBuilder {
 
     private record Scanner(int migration, int shard) {}
 
-    public BulkBuilder(NodeId self, List<NodeId> leaders, Set<ShardId> led, BuildResources lent) {
+    public BulkBuilder(
+            NodeId self, List<NodeId> leaders, Set<ShardId> led, BuildResources lent, OtherReplicas replicas) {
+        this.self = self;
         long bytes = lent.limit().bytes();
         // So that an epoch always finds its own share of the node's pool.
         this.resources = lent.drawingOn(lent.pool().child("a node's backfills", bytes));
@@ -61,6 +73,8 @@ public final class BulkBuilder {
         this.led = new TreeSet<>(led);
         this.scheduler = new TaskScheduler(resources);
         this.memory = new ShuffleMemory(resources);
+        this.lender = new Lender(this, replicas);
+        this.borrower = new Borrower(this, replicas);
     }
 
     /**
@@ -72,6 +86,7 @@ public final class BulkBuilder {
         retain(program.backfills().stream().map(Backfill::id).collect(Collectors.toSet()));
         if (order.advances()) {
             scansArePaused = order.scans().pauses();
+            paced = order.scans().paced();
         }
         running.values().forEach(backfill -> backfill.beginEpoch(next, order));
         // What an earlier migration left unused is not the next one's.
@@ -94,6 +109,8 @@ public final class BulkBuilder {
                 .forEach(plan -> scheduler.add(plan.compiling(program)));
         deliverEarly(next);
         allow(order.scans());
+        borrower.learn(plans);
+        lender.callForHelp();
         return (shard, snapshots) -> {
             snapshots.forEach((id, snapshot) -> running.get(id).start(shard.number(), snapshot));
             plans.forEach(plan -> scan(plan, shard.number(), snapshots));
@@ -108,7 +125,12 @@ public final class BulkBuilder {
         // Those that share a pass are first reported together, or the rows that it reads again would count for each.
         counts.add(plan, new ScanCount(start.rowsRead(), 0));
         var _ = plan.compiled
-                .thenRun(() -> scheduler.add(new ScanTask(this, new ScanPieces(plan, shard, snapshot, start, this), 0)))
+                .thenRun(() -> {
+                    var pieces = new ScanPieces(plan, shard, snapshot, start, this);
+                    var first = new ScanTask(this, pieces, 0);
+                    lender.add(pieces);
+                    scheduler.add(first);
+                })
                 .exceptionally(failure -> {
                     plan.backfills.forEach(backfill -> backfill.fail(failure.getCause()));
                     return null;
@@ -152,6 +174,8 @@ public final class BulkBuilder {
         RunningBackfill backfill = running.remove(id);
         if (backfill != null) {
             backfill.end();
+            lender.forgetEnded();
+            borrower.review();
             scheduler.wake();
         }
     }
@@ -178,8 +202,37 @@ public final class BulkBuilder {
     }
 
     /** How much of a range's rows may wait to be sent together. A backfill has two ranges at most, so all take an eighth of the shuffle's heap. */
-    long bytesHeldForAPeer() {
-        return resources.heapBytes() / 16 / Math.max(1, peers.size() * running.size());
+    long bytesOfAMessage() {
+        return Math.min(MESSAGE_BYTES, resources.heapBytes() / 16 / Math.max(1, peers.size() * running.size()));
+    }
+
+    /** Whether a led shard has pieces that could run at full speed, and have not begun. */
+    boolean hasPiecesLeft() {
+        return running.values().stream().anyMatch(each -> !paced.contains(each.migration) && each.hasPiecesLeft());
+    }
+
+    void send(NodeId peer, ShuffleMessage message) {
+        if (peer.equals(self)) {
+            deliver(self, message);
+        } else {
+            resources.outbox().accept(peer, message.encode());
+        }
+    }
+
+    public void saved(ShardId shard, SavedShard saved) {
+        lender.saved(shard.number(), saved);
+    }
+
+    /** Takes what a peer gave its {@link OtherReplicas}. */
+    public void receive(NodeId from, LoanMessage message) {
+        switch (message) {
+            case LoanMessage.Wanted wanted -> borrower.wanted(from, wanted);
+            case LoanMessage.Unwanted _ -> borrower.unwanted(from);
+            case LoanMessage.Ask ask -> lender.asked(from, ask);
+            case LoanMessage.Loan loan -> borrower.lent(loan);
+            case LoanMessage.Refusal refusal -> borrower.refused(refusal);
+            case LoanMessage.Done done -> lender.done(from, done);
+        }
     }
 
     /** Has the largest piles of chunks sorted, until the rest fit into their share of the heap. */
@@ -261,6 +314,7 @@ public final class BulkBuilder {
 
     /** Completes once no task reads a snapshot any more. */
     public CompletableFuture<Void> close() {
+        isClosed = true;
         retain(Set.of());
         announce();
         return scheduler.close().thenRun(resources.pool()::close);

@@ -7,6 +7,7 @@ package dev.shunt.engine.build;
 final class PieceSize {
     private static final int FIRST_ROWS = 2_048;
     private static final double NANOS_OF_A_PIECE = 150e6;
+    private static final int MOST_PIECES_IN_THAT_TIME = 32;
 
     /** What is assumed before anything is known. */
     private static final int FIRST_FAN_OUT = 8;
@@ -27,6 +28,18 @@ final class PieceSize {
                 ? Math.min(FIRST_ROWS, (double) allowed / FIRST_FAN_OUT)
                 : Math.min(NANOS_OF_A_PIECE / cost.nanosEach, allowed / cost.chargeEach / 2);
         return Math.clamp((long) rows, 1, mostRows);
+    }
+
+    /** About how many rows one thread reads in the time that a piece may take, though they may be too many for one. */
+    long rowsInThatTime() {
+        Cost cost = last;
+        return cost == null
+                ? mostRows
+                : Math.clamp((long) (NANOS_OF_A_PIECE / cost.nanosEach), 1, MOST_PIECES_IN_THAT_TIME * mostRows);
+    }
+
+    boolean isMeasured() {
+        return last != null;
     }
 
     /** Pieces that shared a small allowance would all end late. */

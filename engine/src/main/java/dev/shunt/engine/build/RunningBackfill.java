@@ -9,6 +9,7 @@ import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.PartShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.trace.Run;
+import dev.shunt.trace.RunStore;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
 import java.util.ArrayList;
@@ -18,13 +19,12 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
 
 /** One node's part in one backfill, from the epoch that starts it to the one that attaches it. Safe from any thread. */
 final class RunningBackfill {
-    private static final int MESSAGE_BYTES = 256 << 10;
-
     final Backfill backfill;
     final List<PartShape> parts;
 
@@ -84,6 +84,11 @@ final class RunningBackfill {
         return shards.get(shard);
     }
 
+    /** For runs that no checkpoint will hold. They may be of any shard's rows. */
+    RunStore temporaryRuns() {
+        return shards.values().iterator().next().snapshot.temporaryRuns();
+    }
+
     WorkContext newWork() {
         return builder.resources.pool().child("the backfill of " + backfill.store(), Long.MAX_VALUE);
     }
@@ -97,6 +102,11 @@ final class RunningBackfill {
         open.runningPieces++;
         scansLeft -= next == null ? 1 : 0;
         return open;
+    }
+
+    /** Whether a led shard has yet to deal some. */
+    synchronized boolean hasPiecesLeft() {
+        return scansLeft > 0;
     }
 
     /** It has sent all its rows. */
@@ -123,11 +133,11 @@ final class RunningBackfill {
                                 : Chunk.local(piece, byShard[shard]));
             }
         }
-        long messageBytes = Math.min(MESSAGE_BYTES, builder.bytesHeldForAPeer());
+        long messageBytes = builder.bytesOfAMessage();
         change(() -> {
             for (ShuffleMessage.Rows rows : leaving) {
                 NodeId peer = builder.leaders.get(rows.shard());
-                if (range.hold(peer, rows) >= messageBytes) {
+                if (range.held.add(peer, rows) >= messageBytes) {
                     send(peer, range);
                 }
             }
@@ -138,18 +148,35 @@ final class RunningBackfill {
 
     /** Sends the rows that are held for a peer, if there are any. */
     private void send(NodeId peer, ScanRange range) {
-        List<ShuffleMessage.Rows> rows = range.takeHeld(peer);
+        List<ShuffleMessage.Rows> rows = range.held.take(peer);
         if (!rows.isEmpty()) {
             range.messagesSent.merge(peer, 1, Integer::sum);
-            int bytes = rows.stream().mapToInt(some -> some.packed().length).sum();
-            dueCalls.add(message(peer, ShuffleMessage.Kind.ROWS, range, links.send(peer, bytes), rows));
+            int number = links.send(peer, ShuffleMessage.bytesOf(rows), () -> {});
+            dueCalls.add(message(peer, ShuffleMessage.Kind.ROWS, range, number, rows));
         }
+    }
+
+    /**
+     * Sends rows of borrowed pieces, perhaps to this node itself.
+     *
+     * @param range the lender's, which need not be open here
+     * @return completes once they are in that range at the peer, or nobody wants them any more
+     */
+    CompletableFuture<Void> sendBorrowed(NodeId peer, long range, List<ShuffleMessage.Rows> rows) {
+        var delivered = new CompletableFuture<Void>();
+        change(() -> {
+            int number = links.send(peer, ShuffleMessage.bytesOf(rows), () -> delivered.complete(null));
+            var message =
+                    new ShuffleMessage(ShuffleMessage.Kind.BORROWED_ROWS, range, range, backfill.id(), number, rows);
+            dueCalls.add(() -> builder.send(peer, message));
+        });
+        return ended ? CompletableFuture.completedFuture(null) : delivered;
     }
 
     private Runnable message(
             NodeId peer, ShuffleMessage.Kind kind, ScanRange range, int number, List<ShuffleMessage.Rows> rows) {
         var message = new ShuffleMessage(kind, open.epoch, range.epoch, backfill.id(), number, rows);
-        return () -> builder.resources.outbox().accept(peer, message.encode());
+        return () -> builder.send(peer, message);
     }
 
     void receive(NodeId from, ShuffleMessage message) {
@@ -160,11 +187,11 @@ final class RunningBackfill {
             Optional<ScanRange> range =
                     ranges().filter(each -> each.epoch == message.range()).findFirst();
             switch (message.kind()) {
-                case ROWS -> range.ifPresent(its -> receiveRows(from, its, message, chunks));
+                case ROWS, BORROWED_ROWS -> range.ifPresent(its -> receiveRows(from, its, message, chunks));
                 case END -> range.ifPresent(its -> its.messagesExpected.put(from, message.number()));
                 case ACKNOWLEDGEMENT -> {
                     if (message.range() >= firstEpoch) {
-                        links.acknowledged(from, message.number());
+                        dueCalls.add(links.acknowledged(from, message.number()));
                     }
                 }
             }
@@ -180,7 +207,9 @@ final class RunningBackfill {
             ShuffleMessage.Rows rows = message.rows().get(index);
             pile(range, rows.shard(), rows.part(), chunks.get(index));
         }
-        range.messagesReceived.merge(from, 1, Integer::sum);
+        if (message.kind() == ShuffleMessage.Kind.ROWS) {
+            range.messagesReceived.merge(from, 1, Integer::sum);
+        }
         Runnable answer = message(from, ShuffleMessage.Kind.ACKNOWLEDGEMENT, range, message.number(), List.of());
         dueCalls.add(() -> builder.memory.whenThereIsRoom(answer));
     }
@@ -344,7 +373,7 @@ final class RunningBackfill {
     /** The scheduler drops its sorts, which frees their chunks. */
     private void stop() {
         ended = true;
-        links.forget();
+        dueCalls.addAll(links.forget());
         ranges().flatMap(range -> range.piles().stream()).forEach(this::sort);
         shards.values().forEach(shard -> dueCalls.add(shard::close));
     }

@@ -45,6 +45,7 @@ final class ScanPlan {
         }
     }
 
+    final ScanKey key;
     final List<Member> members;
     final List<RunningBackfill> backfills;
 
@@ -65,6 +66,11 @@ final class ScanPlan {
     /** @param chains as {@link Backfill#longestChains} gives them */
     ScanPlan(List<Member> members, Program program, Map<BackfillId, Integer> chains) {
         this.members = members;
+        key = new ScanKey(
+                members.getFirst().backfill.startedWith().epoch(),
+                members.stream()
+                        .map(member -> new ScanKey.Pass(member.backfill.backfill.id(), member.passNumber))
+                        .toList());
         backfills = members.stream().map(Member::backfill).toList();
         priority = backfills.stream()
                 .mapToInt(each -> chains.get(each.backfill.id()))
@@ -80,6 +86,10 @@ final class ScanPlan {
 
     boolean isWhole() {
         return members.getFirst().pass().whole();
+    }
+
+    boolean hasEnded() {
+        return backfills.stream().allMatch(RunningBackfill::hasEnded);
     }
 
     /** A catch-up does the upkeep that epochs would have done, and that needs no {@link ScanGrant} either. */

@@ -26,10 +26,7 @@ final class ScanRange {
     final Map<NodeId, Integer> messagesReceived = new HashMap<>();
     final Map<NodeId, Integer> messagesExpected = new HashMap<>();
     private final Map<Long, ChunkPile> piles = new TreeMap<>();
-    /** The rows for each peer that are too few for a message so far. */
-    private final Map<NodeId, List<ShuffleMessage.Rows>> held = new HashMap<>();
-
-    private final Map<NodeId, Long> heldBytes = new HashMap<>();
+    final HeldRows held = new HeldRows();
 
     int runningPieces;
     int runningSorts;
@@ -57,16 +54,6 @@ final class ScanRange {
 
     ChunkPile pile(int shard, int part) {
         return piles.computeIfAbsent(key(shard, part), _ -> new ChunkPile(this, shard, part));
-    }
-
-    /** Returns how many bytes are now held for the peer. */
-    long hold(NodeId peer, ShuffleMessage.Rows rows) {
-        held.computeIfAbsent(peer, _ -> new ArrayList<>()).add(rows);
-        return heldBytes.merge(peer, (long) rows.packed().length, Long::sum);
-    }
-
-    List<ShuffleMessage.Rows> takeHeld(NodeId peer) {
-        return heldBytes.remove(peer) == null ? List.of() : held.remove(peer);
     }
 
     List<ChunkPile> piles() {

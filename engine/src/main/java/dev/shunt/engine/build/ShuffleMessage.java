@@ -3,6 +3,7 @@ package dev.shunt.engine.build;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
+import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -17,18 +18,22 @@ record ShuffleMessage(Kind kind, long epoch, long range, BackfillId backfill, in
     enum Kind {
         ROWS,
         END,
-        ACKNOWLEDGEMENT
+        ACKNOWLEDGEMENT,
+
+        /** From a follower, of pieces that it has borrowed. No END counts them: their lender's waits until they are acknowledged. */
+        @Since(6)
+        BORROWED_ROWS
     }
 
     record Rows(int part, int shard, byte[] packed) {}
 
-    int bytes() {
+    static int bytesOf(List<Rows> rows) {
         return rows.stream().mapToInt(some -> some.packed.length).sum();
     }
 
     @SuppressWarnings("EnumOrdinal") // Nodes that differ in these refuse each other's wire format.
     byte[] encode() {
-        var out = new ByteWriter(64 + 16 * rows.size() + bytes());
+        var out = new ByteWriter(64 + 16 * rows.size() + bytesOf(rows));
         out.writeByte(kind.ordinal());
         out.writeVarLong(epoch);
         out.writeVarLong(range);

@@ -52,7 +52,7 @@ public final class ShardBackfill {
     }
 
     /** The purposes of its spaces start with one of these. The state merges the runs of a buffer, and leaves the others as they are. */
-    private static final String FROZEN = "backfill ";
+    private static final String FROZEN = ShardSnapshot.FROZEN;
 
     private static final String BUFFER = "buffer of backfill ";
 
@@ -110,11 +110,11 @@ public final class ShardBackfill {
     }
 
     private Space before(StoreId store) {
-        return new Space(backfill.store(), FROZEN + backfill.id().fill() + " before " + store.number());
+        return ShardSnapshot.beforeSpace(backfill.id(), store);
     }
 
     private Space snapshot(StoreId store) {
-        return new Space(backfill.store(), FROZEN + backfill.id().fill() + " snapshot " + store.number());
+        return ShardSnapshot.nowSpace(backfill.id(), store);
     }
 
     private Space lastSeen(StoreId store) {

@@ -8,6 +8,7 @@ import dev.shunt.work.WorkFailure;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -152,6 +153,14 @@ public final class ReplicaFiles {
     /** The installed and the staged ones, whole or not. */
     public List<Manifest> manifests() {
         return List.copyOf(manifests.values());
+    }
+
+    /** The newest that it {@link #holds} of that one's generation, unless that is an earlier one. */
+    public Optional<Manifest> newestFrom(CheckpointId earliest) {
+        return manifests().stream()
+                .filter(manifest -> manifest.id().generation() == earliest.generation())
+                .filter(manifest -> !manifest.id().precedes(earliest) && holds(manifest.id()))
+                .max(Comparator.comparingLong(manifest -> manifest.id().number()));
     }
 
     public boolean hasDamage() {

@@ -2,10 +2,12 @@ package dev.shunt.storage.memory;
 
 import dev.shunt.batch.Sizes;
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.storage.state.Cut;
 import dev.shunt.storage.state.FileMaker;
 import dev.shunt.storage.state.LeaderState;
+import dev.shunt.storage.state.SavedState;
 import dev.shunt.storage.state.StateResources;
 import dev.shunt.trace.files.MemoryFolder;
 import java.util.concurrent.CompletableFuture;
@@ -53,6 +55,11 @@ public final class MemoryState extends LeaderState {
         if (!replica.stage(written.manifest()) || !replica.install(id)) {
             throw new IllegalStateException(id + " lacks a file");
         }
+    }
+
+    /** The last checkpoint, as a follower would read it. */
+    public StateSnapshot saved() {
+        return SavedState.open(replica, replica.installed().orElseThrow());
     }
 
     /** Takes a checkpoint, and leads another replica from that. So the copy lacks what was written after the last seal. */

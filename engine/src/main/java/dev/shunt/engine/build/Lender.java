@@ -1,0 +1,202 @@
+package dev.shunt.engine.build;
+
+import dev.shunt.topology.NodeId;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/** The leader's side of the {@linkplain LoanMessage loans}, for all the shards that a node leads. Safe from any thread. */
+final class Lender {
+    /** About a second. With less left, a follower would hardly have loaded the shard's copies before the end. */
+    private static final int LEAST_BACKLOG = 6;
+
+    private record LoanId(NodeId follower, long number) {}
+
+    private record Lent(ScanPieces scan, ScanPieces.Deal deal) {}
+
+    private final BulkBuilder builder;
+    private final OtherReplicas replicas;
+    private final int leastBacklog;
+    private final List<ScanPieces> scans = new ArrayList<>();
+    private final Map<Integer, SavedShard> savedByShard = new HashMap<>();
+
+    /** The scan that each follower last borrowed from. It keeps to that, as it has the copies. */
+    private final Map<NodeId, ScanPieces> joined = new HashMap<>();
+
+    private final Map<NodeId, Long> lastAsks = new HashMap<>();
+    private final Map<LoanId, Lent> loans = new HashMap<>();
+    private Set<NodeId> called = Set.of();
+
+    Lender(BulkBuilder builder, OtherReplicas replicas) {
+        this.builder = builder;
+        this.replicas = replicas;
+        // The random tests have tiny batches, and so lend from a dozen rows too.
+        leastBacklog = Math.min(LEAST_BACKLOG, builder.resources.sizes().batchRows() / 16);
+    }
+
+    synchronized void add(ScanPieces scan) {
+        scans.add(scan);
+    }
+
+    synchronized void forgetEnded() {
+        scans.removeIf(scan -> scan.isDealt() || scan.plan.hasEnded());
+        joined.values().removeIf(scan -> scan.isDealt() || scan.plan.hasEnded());
+        loans.values().removeIf(lent -> lent.scan.plan.hasEnded());
+    }
+
+    void saved(int shard, SavedShard saved) {
+        synchronized (this) {
+            savedByShard.put(shard, saved);
+        }
+        callForHelp();
+    }
+
+    /** Tells each follower what it could take over, if anything. */
+    void callForHelp() {
+        var messages = new TreeMap<NodeId, LoanMessage>();
+        synchronized (this) {
+            called.forEach(follower -> messages.put(follower, new LoanMessage.Unwanted()));
+            Map<NodeId, LoanMessage.Wanted> wants = wants();
+            messages.putAll(wants);
+            called = wants.keySet();
+        }
+        messages.forEach(replicas::send);
+    }
+
+    private synchronized Map<NodeId, LoanMessage.Wanted> wants() {
+        forgetEnded();
+        var wants = new TreeMap<NodeId, LoanMessage.Wanted>();
+        if (scans.isEmpty() || builder.scansArePaused) {
+            return wants;
+        }
+        long backlog = backlog();
+        var followers = new TreeSet<NodeId>();
+        savedByShard.values().forEach(saved -> followers.addAll(saved.followers()));
+        var helped = new ArrayList<>(joined.values());
+        for (NodeId follower : followers) {
+            Optional<ScanPieces> scan = Optional.ofNullable(joined.get(follower));
+            if (scan.isEmpty() && backlog >= leastBacklog) {
+                scan = bestFor(follower, helped);
+                scan.ifPresent(helped::add);
+            }
+            scan.filter(its -> mayLend(its, follower))
+                    .ifPresent(its -> wants.put(
+                            follower,
+                            new LoanMessage.Wanted(
+                                    its.plan.key,
+                                    its.shard,
+                                    savedByShard.get(its.shard).checkpoint(),
+                                    backlog)));
+        }
+        return wants;
+    }
+
+    /** Followers go to different shards if they can, as each has to load its shard's copies. */
+    private Optional<ScanPieces> bestFor(NodeId follower, List<ScanPieces> helped) {
+        return scans.stream()
+                .filter(scan -> mayLend(scan, follower))
+                .max(Comparator.<ScanPieces>comparingInt(scan -> scan.plan.priority)
+                        .thenComparingDouble(scan -> timesOfAPiece(scan) / (1 + Collections.frequency(helped, scan))));
+    }
+
+    /** One that has joined has the snapshot open, and may be late with a checkpoint. */
+    private boolean mayLend(ScanPieces scan, NodeId follower) {
+        SavedShard saved = savedByShard.get(scan.shard);
+        return saved != null
+                && saved.afterEpoch() >= scan.plan.key.epoch()
+                && (scan.equals(joined.get(follower)) ? saved.followers() : saved.holders()).contains(follower)
+                && scan.rowsToLend() > 0
+                && !isPaced(scan);
+    }
+
+    /** Such a migration is to leave the processors idle. */
+    private boolean isPaced(ScanPieces scan) {
+        return builder.paced.contains(scan.plan.backfills.getFirst().migration);
+    }
+
+    private long backlog() {
+        return (long) (scans.stream()
+                        .filter(scan -> !isPaced(scan))
+                        .mapToDouble(Lender::timesOfAPiece)
+                        .sum()
+                / builder.resources.threads());
+    }
+
+    private static double timesOfAPiece(ScanPieces scan) {
+        return (double) scan.rowsToLend() / scan.plan.pieceSize.rowsInThatTime();
+    }
+
+    void asked(NodeId follower, LoanMessage.Ask ask) {
+        Optional<ScanPieces> scan;
+        synchronized (this) {
+            if (ask.number() <= lastAsks.getOrDefault(follower, 0L)) {
+                return;
+            }
+            lastAsks.put(follower, ask.number());
+            scan = scans.stream()
+                    .filter(each -> each.shard == ask.shard() && each.plan.key.equals(ask.scan()))
+                    .findFirst()
+                    .filter(its -> mayLend(its, follower))
+                    .filter(its -> its.equals(joined.get(follower)) || backlog() >= leastBacklog);
+        }
+        scan.ifPresentOrElse(
+                its -> replicas.execute(() -> answer(follower, ask, its)), () -> refuseForGood(follower, ask));
+    }
+
+    private void answer(NodeId follower, LoanMessage.Ask ask, ScanPieces scan) {
+        if (builder.scansArePaused || scan.allowance.get() <= 0) {
+            replicas.send(follower, new LoanMessage.Refusal(ask.number(), false));
+            return;
+        }
+        long allowed = scan.allowance.get() / scan.plan.price();
+        try (WorkContext work = scan.plan.backfills.getFirst().newWork()) {
+            scan.lend(Math.clamp(allowed, 1, ask.pieceRows()), Math.min(allowed, ask.rows()), work)
+                    .ifPresentOrElse(deal -> lend(follower, ask, scan, deal), () -> refuseForGood(follower, ask));
+        } catch (RuntimeException failure) {
+            scan.plan.backfills.forEach(backfill -> backfill.fail(failure));
+        }
+    }
+
+    private void lend(NodeId follower, LoanMessage.Ask ask, ScanPieces scan, ScanPieces.Deal deal) {
+        scan.allowance.addAndGet(-deal.rows() * scan.plan.price());
+        synchronized (this) {
+            loans.put(new LoanId(follower, ask.number()), new Lent(scan, deal));
+            joined.put(follower, scan);
+        }
+        List<Long> ranges = deal.ranges().stream().map(range -> range.epoch).toList();
+        replicas.send(follower, new LoanMessage.Loan(ask.number(), deal.pieces(), ranges));
+        // A task that waits for room may have nothing left to wait for.
+        builder.scheduler.wake();
+    }
+
+    private void refuseForGood(NodeId follower, LoanMessage.Ask ask) {
+        LoanMessage.Wanted next;
+        synchronized (this) {
+            joined.remove(follower);
+            next = wants().get(follower);
+        }
+        replicas.send(follower, new LoanMessage.Refusal(ask.number(), true));
+        if (next != null && !(next.shard() == ask.shard() && next.scan().equals(ask.scan()))) {
+            replicas.send(follower, next);
+        }
+    }
+
+    void done(NodeId follower, LoanMessage.Done done) {
+        Lent lent;
+        synchronized (this) {
+            lent = loans.remove(new LoanId(follower, done.number()));
+        }
+        if (lent != null) {
+            builder.counts.add(lent.scan.plan, new ScanCount(0, done.rowsRead()));
+            lent.scan.ended(lent.deal, done.rowsRead());
+        }
+    }
+}
