@@ -446,7 +446,7 @@ public record Journal(
         return beforeSwap(step.migration())
                 .filter(_ -> step.text().stream().allMatch(text -> text.version() == live.number()))
                 .filter(current -> current.readyToSwap() && swapping().isEmpty())
-                .map(current -> with(current.swappedIn())
+                .map(current -> with(current.swappedIn(step.timeline()))
                         .withLive(
                                 versionAfter(current, step.text()),
                                 keepsDefinitions(current) ? prior : Optional.of(live),

@@ -111,6 +111,7 @@ public record QueuedMigration(
                 submission.commit(),
                 blockers,
                 nowMillis - submission.atMillis(),
-                List.of());
+                List.of(),
+                Optional.empty());
     }
 }

@@ -5,6 +5,7 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableWork;
+import dev.shunt.change.Timeline;
 import dev.shunt.database.Freeze;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
@@ -26,7 +27,8 @@ public record RunningMigration(
         Optional<Standstill> standstill,
         Optional<Long> heldAtMillis,
         @Since(5) Optional<String> freedBecause,
-        @Since(5) Optional<HoldRebuild> holdRebuild) {
+        @Since(5) Optional<HoldRebuild> holdRebuild,
+        @Since(6) Optional<Timeline> timeline) {
     static RunningMigration starting(
             Migration migration, int refusedSteps, Optional<Standstill> standstill, Optional<HoldRebuild> holdRebuild) {
         return new RunningMigration(
@@ -37,7 +39,8 @@ public record RunningMigration(
                 standstill,
                 Optional.empty(),
                 Optional.empty(),
-                holdRebuild);
+                holdRebuild,
+                Optional.empty());
     }
 
     /** The plan that is being carried out: the migration's own, or the way back from it. */
@@ -119,7 +122,8 @@ public record RunningMigration(
                 standstill,
                 heldAtMillis.or(() -> Optional.of(atMillis)),
                 Optional.of(reason),
-                Optional.empty());
+                Optional.empty(),
+                timeline);
     }
 
     RunningMigration promoted() {
@@ -131,7 +135,8 @@ public record RunningMigration(
                 standstill,
                 heldAtMillis,
                 Optional.empty(),
-                Optional.of(HoldRebuild.TO_BE_PROMOTED));
+                Optional.of(HoldRebuild.TO_BE_PROMOTED),
+                timeline);
     }
 
     /** Present for a hold with a limit on disk. */
@@ -164,7 +169,7 @@ public record RunningMigration(
 
     RunningMigration with(FillProgress later) {
         return new RunningMigration(
-                migration, swapped, later, refusedSteps, standstill, heldAtMillis, freedBecause, holdRebuild);
+                migration, swapped, later, refusedSteps, standstill, heldAtMillis, freedBecause, holdRebuild, timeline);
     }
 
     RunningMigration heldAt(long atMillis) {
@@ -176,12 +181,13 @@ public record RunningMigration(
                 standstill,
                 Optional.of(atMillis),
                 freedBecause,
-                holdRebuild);
+                holdRebuild,
+                timeline);
     }
 
-    RunningMigration swappedIn() {
+    RunningMigration swappedIn(Optional<Timeline> recorded) {
         return new RunningMigration(
-                migration, true, progress, refusedSteps, standstill, heldAtMillis, freedBecause, holdRebuild);
+                migration, true, progress, refusedSteps, standstill, heldAtMillis, freedBecause, holdRebuild, recorded);
     }
 
     /** For a rebuild that has not swapped. */
@@ -194,12 +200,21 @@ public record RunningMigration(
                 standstill.map(stopped -> stopped.undone(step)),
                 heldAtMillis,
                 freedBecause,
-                holdRebuild);
+                holdRebuild,
+                timeline);
     }
 
     RunningMigration withRefusedSteps(int more) {
         return new RunningMigration(
-                migration, swapped, progress, refusedSteps + more, standstill, heldAtMillis, freedBecause, holdRebuild);
+                migration,
+                swapped,
+                progress,
+                refusedSteps + more,
+                standstill,
+                heldAtMillis,
+                freedBecause,
+                holdRebuild,
+                timeline);
     }
 
     /** The views that stand still for it, if it is a rebuild. */
@@ -270,6 +285,7 @@ public record RunningMigration(
                 migration.submission().commit(),
                 List.of(),
                 migration.startedAtMillis() - migration.submission().atMillis(),
-                migration.undoes());
+                migration.undoes(),
+                timeline.map(recorded -> recorded.withSwapUntil(nowMillis)));
     }
 }

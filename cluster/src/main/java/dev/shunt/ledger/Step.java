@@ -1,6 +1,7 @@
 package dev.shunt.ledger;
 
 import dev.shunt.change.Phase;
+import dev.shunt.change.Timeline;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Semantics;
@@ -169,15 +170,17 @@ public sealed interface Step {
      *
      * @param text the migration's edits as the coordinator has merged and checked them. Without it each voter merges them
      * @param sources the new records of the sources that the migration declares. It is void unless each follows the one in force
+     * @param timeline for the history
      */
     record Swap(
             long migration,
             long atMillis,
             @Since(5) Optional<MergedText> text,
-            @Since(5) Optional<List<SourceOffset>> sources)
+            @Since(5) Optional<List<SourceOffset>> sources,
+            @Since(6) Optional<Timeline> timeline)
             implements Step {
         public Swap(long migration, long atMillis, Optional<MergedText> text) {
-            this(migration, atMillis, text, Optional.empty());
+            this(migration, atMillis, text, Optional.empty(), Optional.empty());
         }
 
         public Swap(long migration, long atMillis) {

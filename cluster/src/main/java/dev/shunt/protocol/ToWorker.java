@@ -11,12 +11,14 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.build.Efforts;
 import dev.shunt.engine.build.LoanMessage;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.changelog.ShardChangelog;
 import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.engine.guard.Trail;
 import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampledRows;
@@ -222,7 +224,8 @@ public interface ToWorker {
             BuildStatus builds,
             double unsavedPressure,
             Map<StoreId, Long> rowsWritten,
-            Optional<EpochFailure> failure) {
+            Optional<EpochFailure> failure,
+            @Since(6) Optional<Map<BackfillId, Efforts.Effort>> efforts) {
         /** Nothing else in it means anything. */
         public static EpochReport of(EpochFailure failure) {
             return new EpochReport(
@@ -230,7 +233,8 @@ public interface ToWorker {
                     BuildStatus.UNKNOWN,
                     0,
                     Map.of(),
-                    Optional.of(failure));
+                    Optional.of(failure),
+                    Optional.empty());
         }
 
         /**

@@ -344,7 +344,13 @@ final class GenerationRun {
                         _ -> {
                             sealed = epoch;
                             return new EpochReport(
-                                    outcome, engine.poll(0), replicas.pressure().unsaved(), written, Optional.empty());
+                                    outcome,
+                                    engine.poll(0),
+                                    replicas.pressure().unsaved(),
+                                    written,
+                                    Optional.empty(),
+                                    Optional.of(engine.takeEfforts())
+                                            .filter(some -> !some.isEmpty() && featureLevel.getAsInt() >= 6));
                         },
                         threads.loop());
     }

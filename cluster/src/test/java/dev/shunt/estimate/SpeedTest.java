@@ -115,6 +115,7 @@ class SpeedTest {
                 Optional.empty(),
                 List.of(),
                 0,
-                List.of());
+                List.of(),
+                Optional.empty());
     }
 }

@@ -7,6 +7,7 @@ import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.BulkBuilder;
+import dev.shunt.engine.build.Efforts;
 import dev.shunt.engine.build.LoanMessage;
 import dev.shunt.engine.build.OtherReplicas;
 import dev.shunt.engine.build.SavedShard;
@@ -17,6 +18,7 @@ import dev.shunt.engine.exchange.Router;
 import dev.shunt.engine.guard.EpochGuard;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.ProgramCompiler;
 import dev.shunt.engine.shard.Shard;
@@ -169,6 +171,11 @@ public final class Engine {
     public BuildStatus poll(ScanGrant grant) {
         builder.allow(grant);
         return backfills.status();
+    }
+
+    /** What this node's threads have spent on each backfill since the last call. */
+    public Map<BackfillId, Efforts.Effort> takeEfforts() {
+        return builder.takeEfforts();
     }
 
     /** Completes once more than so many things {@linkplain BuildStatus#waiting wait for an epoch}, or sooner. */

@@ -218,7 +218,8 @@ class ExpressionCostsTest {
                 Optional.empty(),
                 List.of(),
                 0,
-                List.of());
+                List.of(),
+                Optional.empty());
     }
 
     private double pace(String expression, LongSupplier clock) {

@@ -1,6 +1,7 @@
 package dev.shunt.change;
 
 import com.fasterxml.jackson.annotation.JsonProperty;
+import dev.shunt.value.Since;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,6 +20,7 @@ import java.util.function.Predicate;
  * @param waitingFor while it is queued, what it waits for
  * @param queuedMillis how long it waited, which {@code elapsedMillis} leaves out
  * @param undoes a sentence for each earlier migration that it undid, perhaps without its author knowing
+ * @param timeline absent if no coordinator has recorded one
  */
 public record MigrationReport(
         long id,
@@ -38,7 +40,8 @@ public record MigrationReport(
         Optional<String> commit,
         List<Blocker> waitingFor,
         long queuedMillis,
-        List<String> undoes) {
+        List<String> undoes,
+        @Since(6) Optional<Timeline> timeline) {
     /** The same, with another detail. */
     public MigrationReport saying(String words) {
         return new MigrationReport(
@@ -59,7 +62,8 @@ public record MigrationReport(
                 commit,
                 waitingFor,
                 queuedMillis,
-                undoes);
+                undoes,
+                timeline);
     }
 
     @JsonProperty(access = JsonProperty.Access.READ_ONLY)
@@ -93,6 +97,29 @@ public record MigrationReport(
                 .sum();
     }
 
+    public MigrationReport with(Timeline recorded) {
+        return new MigrationReport(
+                id,
+                author,
+                phase,
+                detail,
+                tables,
+                work,
+                unsavedWork,
+                estimate,
+                startedAtMillis,
+                elapsedMillis,
+                diskBytes,
+                refusedSteps,
+                hold,
+                message,
+                commit,
+                waitingFor,
+                queuedMillis,
+                undoes,
+                Optional.of(recorded));
+    }
+
     public MigrationReport withRefusedSteps(int count) {
         return new MigrationReport(
                 id,
@@ -112,6 +139,7 @@ public record MigrationReport(
                 commit,
                 waitingFor,
                 queuedMillis,
-                undoes);
+                undoes,
+                timeline);
     }
 }

@@ -195,7 +195,8 @@ final class CarriedJournal {
                 Optional.empty(),
                 List.of(),
                 0,
-                List.of());
+                List.of(),
+                Optional.empty());
         return new MigrationHistory.Ended("upgrade", report, edits, now);
     }
 }

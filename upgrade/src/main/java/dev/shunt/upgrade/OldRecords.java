@@ -32,6 +32,7 @@ import dev.shunt.value.Type;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /** Turns the frozen records of the released builds into this release's. */
@@ -150,7 +151,8 @@ final class OldRecords {
                 old.commit(),
                 List.of(),
                 old.queuedMillis(),
-                old.undoes());
+                old.undoes(),
+                Optional.empty());
     }
 
     private static Estimate estimate(ReleasedHistory.Forecast old) {

@@ -2,6 +2,7 @@ package dev.shunt.bench.report;
 
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Timeline;
 import java.util.Optional;
 
 /**
@@ -18,7 +19,8 @@ public record Cost(
         double seconds,
         long boundDiskBytes,
         long diskBytes,
-        Optional<Long> folderGrowthBytes) {
+        Optional<Long> folderGrowthBytes,
+        Optional<Timeline> timeline) {
     public static Cost of(String change, MigrationReport migration, Optional<Long> folderGrowthBytes) {
         Estimate estimate = migration.estimate();
         return new Cost(
@@ -28,7 +30,8 @@ public record Cost(
                 migration.elapsedMillis() / 1000.0,
                 estimate.diskBytes(),
                 migration.diskBytes(),
-                folderGrowthBytes);
+                folderGrowthBytes,
+                migration.timeline());
     }
 
     boolean isWithinFactorOfTwo() {

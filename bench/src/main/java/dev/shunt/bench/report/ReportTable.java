@@ -3,6 +3,8 @@ package dev.shunt.bench.report;
 import dev.shunt.bench.report.Report.Latency;
 import dev.shunt.bench.report.Report.Phase;
 import dev.shunt.bench.report.Report.Times;
+import dev.shunt.change.Timeline;
+import dev.shunt.change.TimelineText;
 import dev.shunt.change.Units;
 import java.util.Comparator;
 import java.util.List;
@@ -11,6 +13,7 @@ import java.util.Map;
 import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** A report as text for a terminal. */
 public final class ReportTable {
@@ -34,6 +37,8 @@ public final class ReportTable {
             table.readsAfterSwap();
         }
         table.costs();
+        table.waits();
+        table.timelines();
         table.traffic();
         report.application().ifPresent(table::application);
         report.usage().ifPresent(table::usage);
@@ -133,6 +138,55 @@ public final class ReportTable {
                 longOnes.stream().filter(Cost::isWithinFactorOfTwo).count(),
                 report.costs().stream().filter(Cost::passedTimeBound).count(),
                 report.costs().stream().filter(Cost::passedDiskBound).count());
+    }
+
+    /** What is left of a time to live went into the command itself: its start, its request, and the answer. */
+    private void waits() {
+        List<Cost> timed = report.costs().stream()
+                .filter(cost -> cost.timeline().isPresent())
+                .toList();
+        if (timed.isEmpty()) {
+            return;
+        }
+        add("%n" + LABEL, "Waited for, s");
+        Stream.of(Timeline.Kind.values()).forEach(kind -> add("%11s", TimelineText.name(kind)));
+        add("%8s%9s%n", "stages", "core-s");
+        timed.forEach(cost -> waitsRow(cost.change(), List.of(cost)));
+        waitsRow(
+                "All changes",
+                timed.stream()
+                        .filter(cost -> report.changes().contains(cost.change()))
+                        .toList());
+    }
+
+    private void waitsRow(String label, List<Cost> costs) {
+        List<Timeline> timelines =
+                costs.stream().flatMap(cost -> cost.timeline().stream()).toList();
+        add(LABEL, label);
+        for (Timeline.Kind kind : Timeline.Kind.values()) {
+            add(
+                    "%11.2f",
+                    timelines.stream()
+                                    .mapToLong(timeline -> timeline.millisWaitedFor(kind))
+                                    .sum()
+                            / 1000.0);
+        }
+        List<Timeline.Stage> stages = timelines.stream()
+                .flatMap(timeline -> timeline.stages().stream())
+                .toList();
+        add(
+                "%8d%9.1f%n",
+                stages.size(),
+                stages.stream().mapToLong(Timeline.Stage::coreMillis).sum() / 1000.0);
+    }
+
+    private void timelines() {
+        for (Cost cost : report.costs()) {
+            cost.timeline().filter(_ -> cost.seconds() > LONG_SECONDS).ifPresent(timeline -> {
+                add("%nTimeline of %s%n", cost.change());
+                TimelineText.lines(timeline).forEach(line -> add("%s%n", line));
+            });
+        }
     }
 
     private static boolean isMiss(Cost cost) {

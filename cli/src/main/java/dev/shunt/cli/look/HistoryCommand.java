@@ -12,7 +12,10 @@ import picocli.CommandLine.Parameters;
 
 @Command(name = "history", description = "Show past migrations, in the order in which they ended.")
 public final class HistoryCommand implements Runnable {
-    @Parameters(arity = "0..1", paramLabel = "MIGRATION", description = "Show only this one, with all that it touched.")
+    @Parameters(
+            arity = "0..1",
+            paramLabel = "MIGRATION",
+            description = "Show only this one, with all that it touched, and its timeline.")
     private Optional<Long> migration = Optional.empty();
 
     @Mixin

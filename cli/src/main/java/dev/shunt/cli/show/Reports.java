@@ -10,6 +10,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableChange;
 import dev.shunt.change.TableWork;
+import dev.shunt.change.TimelineText;
 import dev.shunt.change.Units;
 import dev.shunt.topology.MembershipState;
 import java.time.Instant;
@@ -85,9 +86,12 @@ public final class Reports {
                 : migrations.stream().map(report -> entry(report, Words::some)).collect(Collectors.joining("\n"));
     }
 
-    /** As in the history, with no name left out. */
+    /** As in the history, with no name left out, and with its timeline. */
     public static String inFull(MigrationReport report) {
-        return entry(report, names -> String.join(", ", names));
+        return entry(report, names -> String.join(", ", names))
+                + report.timeline()
+                        .map(timeline -> "\n\n" + String.join("\n", TimelineText.lines(timeline)))
+                        .orElse("");
     }
 
     private static String entry(MigrationReport report, Function<List<String>, String> listing) {
@@ -101,6 +105,10 @@ public final class Reports {
                         TableChange::action, TreeMap::new, Collectors.mapping(TableChange::name, Collectors.toList())))
                 .forEach((action, names) -> text.add(headingOf(action) + ": " + listing.apply(names)));
         report.undoes().forEach(text::add);
+        report.timeline()
+                .map(TimelineText::waits)
+                .filter(waits -> !waits.isEmpty())
+                .ifPresent(waits -> text.add("Waited for: " + waits));
         return text.toString();
     }
 

@@ -40,6 +40,7 @@ final class BuildDriver {
     private BuildOrder lastOrder = BuildOrder.NONE;
     private Set<BackfillId> running = Set.of();
     private long epochs;
+    private long epochStartedAtMillis;
     private boolean granting;
     private Duration advancedAt;
     private Duration wroteAt;
@@ -93,6 +94,7 @@ final class BuildDriver {
         epochs++;
         watched.clear();
         lastOrder = order;
+        epochStartedAtMillis = term.loop().wallMillis();
     }
 
     /** @param reports in the order of the nodes */
@@ -102,6 +104,13 @@ final class BuildDriver {
             statuses.put(nodes.get(index), reports.get(index).builds());
         }
         agree();
+        term.timelines()
+                .epochEnded(
+                        agreed,
+                        epochStartedAtMillis,
+                        nodes,
+                        reports,
+                        term.state().journal().filling());
         Duration now = term.loop().now();
         wroteAt = hadWrites ? now : wroteAt;
         advancedAt = running.containsAll(agreed.running()) ? advancedAt : now;
@@ -122,6 +131,7 @@ final class BuildDriver {
                             watched.remove(node);
                             statuses.put(node, status);
                             agree();
+                            term.timelines().follow(agreed);
                         }
                     });
         }

@@ -21,6 +21,10 @@ sealed interface Admission {
 
     record Refused(Problem problem) implements Admission {}
 
+    static Admission refused(Problem.Kind kind, String message) {
+        return new Refused(new Problem(kind, message));
+    }
+
     default Admission leavingUnrehearsed(List<String> views) {
         return this instanceof Admitted(PlannedChange planned, Forecast forecast)
                 ? new Admitted(planned.leavingUnrehearsed(views), forecast)

@@ -1,7 +1,9 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.change.Timeline;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.PlanId;
+import dev.shunt.coordinator.term.Spans;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.RunningMigration;
@@ -11,7 +13,6 @@ import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.rehearsal.RehearsingPlanner;
 import dev.shunt.rehearsal.RehearsingPlanner.Verdict;
-import java.time.Duration;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -32,7 +33,7 @@ public final class LateRehearsals {
     private static final Logger LOG = LoggerFactory.getLogger(LateRehearsals.class);
 
     /** @param built is completed once only the rehearsal's own limit is to keep it going */
-    private record Started(Plan plan, CompletableFuture<Void> built, CompletableFuture<Verdict> verdict) {}
+    private record Started(Plan plan, CompletableFuture<Void> built, CompletableFuture<Verdict> verdict, Spans spans) {}
 
     private final LeaderTerm term;
     private final Planner planner;
@@ -57,7 +58,13 @@ public final class LateRehearsals {
         if (!Migration.needsFilling(plan)) {
             built.complete(null);
         }
-        return new Started(plan, built, term.asElasticWork(() -> judge(live, overLive.get(), built)));
+        Spans spans = term.timelines().newSpans();
+        return new Started(
+                plan,
+                built,
+                term.asElasticWork(() -> spans.time(
+                        Timeline.Kind.REHEARSAL, () -> RehearsingPlanner.judge(planner, live, overLive.get(), built))),
+                spans);
     }
 
     private static void hurry(Started rehearsal) {
@@ -120,6 +127,7 @@ public final class LateRehearsals {
         term.await(
                 rehearsal.verdict,
                 verdict -> {
+                    term.timelines().add(plan.migration(), rehearsal.spans);
                     verdicts.put(plan, verdict);
                     underWay.remove(plan);
                 },
@@ -132,13 +140,6 @@ public final class LateRehearsals {
                                     "it could not be rehearsed: " + failure,
                                     term.loop().wallMillis()));
                 });
-    }
-
-    private Verdict judge(GraphVersion live, Plan plan, CompletableFuture<Void> built) {
-        Duration start = term.loop().now();
-        Verdict verdict = RehearsingPlanner.judge(planner, live, plan, built);
-        LOG.debug("rehearsed in {} ms", term.loop().since(start).toMillis());
-        return verdict;
     }
 
     /** Another version may have gone live since it was planned. */

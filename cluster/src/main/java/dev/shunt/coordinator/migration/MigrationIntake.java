@@ -14,6 +14,7 @@ import dev.shunt.change.Edits;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Spans;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.MigrationQueue;
@@ -128,8 +129,9 @@ public final class MigrationIntake {
             return answer(refusal(RestoreFence.REFUSAL));
         }
         long id = journal.lastMigration() + 1;
+        Spans spans = term.timelines().newSpans();
         return admissions
-                .admit(journal, id, plan.get())
+                .admit(journal, id, plan.get(), spans)
                 .thenApply(admission -> {
                     plannedIn(admission)
                             .ifPresent(planned -> plan.set(request.plan().with(planned.requested())));
@@ -144,7 +146,8 @@ public final class MigrationIntake {
                             case Admission.Admitted admitted
                             when underWay.isWithdrawn(request.token()) ->
                                 enqueue(id, request, fingerprint, admitted.planned());
-                            case Admission.Admitted admitted -> begin(id, request, fingerprint, journal, admitted);
+                            case Admission.Admitted admitted ->
+                                begin(id, request, fingerprint, journal, admitted, spans);
                         },
                         term.loop());
     }
@@ -183,7 +186,12 @@ public final class MigrationIntake {
     }
 
     private CompletableFuture<Optional<ApplyReply>> begin(
-            long id, ApplyRequest request, String fingerprint, Journal journal, Admission.Admitted admitted) {
+            long id,
+            ApplyRequest request,
+            String fingerprint,
+            Journal journal,
+            Admission.Admitted admitted,
+            Spans spans) {
         Optional<String> stale = request.expected()
                 .flatMap(expected ->
                         Staleness.ofPlan(expected, admitted.planned().plan().tables()));
@@ -191,10 +199,12 @@ public final class MigrationIntake {
             return answer(refusal("%s", stale.get()));
         }
         Submission submission = submission(request, fingerprint);
-        return record(
+        return answerTo(
                 id,
                 request,
-                starter.beginning(id, submission, request.plan(), admitted, journal, submission.atMillis()));
+                starter.record(
+                        starter.beginning(id, submission, request.plan(), admitted, journal, submission.atMillis()),
+                        spans));
     }
 
     private CompletableFuture<Optional<ApplyReply>> enqueue(
@@ -220,33 +230,32 @@ public final class MigrationIntake {
     /** One that was withdrawn is queued and then cancelled, so that its command and the history both tell of a cancel. */
     private CompletableFuture<Optional<ApplyReply>> enqueue(
             long id, ApplyRequest request, String fingerprint, PlannedChange planned) {
-        return record(
+        return answerTo(
                 id,
                 request,
-                new Step.Enqueue(new QueuedMigration(
+                starter.record(new Step.Enqueue(new QueuedMigration(
                         id,
                         submission(request, fingerprint),
                         request.plan().with(planned.requested()),
                         request.expected(),
                         planned.plan().tables(),
-                        planned.claim())));
+                        planned.claim()))));
     }
 
-    private CompletableFuture<Optional<ApplyReply>> record(long id, ApplyRequest request, Step step) {
-        return starter.record(step)
-                .thenComposeAsync(
-                        result -> switch (result) {
-                            case Starter.Result.Applied _
-                            when underWay.isWithdrawn(request.token()) ->
-                                migrations
-                                        .cancel(new MigrationApi.Cancel(id, Optional.of(request.author())))
-                                        .thenApply(report -> Optional.of(ApplyReply.of(report)));
-                            case Starter.Result.Applied _ -> answer(ApplyReply.of(migrations.report(id)));
-                            case Starter.Result.Overtaken _ ->
-                                CompletableFuture.completedFuture(Optional.<ApplyReply>empty());
-                            case Starter.Result.Unfit(String why) -> answer(refusal("%s", why));
-                        },
-                        term.loop());
+    private CompletableFuture<Optional<ApplyReply>> answerTo(
+            long id, ApplyRequest request, CompletableFuture<Starter.Result> recorded) {
+        return recorded.thenComposeAsync(
+                result -> switch (result) {
+                    case Starter.Result.Applied _
+                    when underWay.isWithdrawn(request.token()) ->
+                        migrations
+                                .cancel(new MigrationApi.Cancel(id, Optional.of(request.author())))
+                                .thenApply(report -> Optional.of(ApplyReply.of(report)));
+                    case Starter.Result.Applied _ -> answer(ApplyReply.of(migrations.report(id)));
+                    case Starter.Result.Overtaken _ -> CompletableFuture.completedFuture(Optional.<ApplyReply>empty());
+                    case Starter.Result.Unfit(String why) -> answer(refusal("%s", why));
+                },
+                term.loop());
     }
 
     private CompletableFuture<ApplyReply> awaitBriefly(ApplyReply reply) {

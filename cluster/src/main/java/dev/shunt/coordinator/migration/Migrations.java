@@ -52,6 +52,7 @@ public final class Migrations {
     private final List<Watcher> watchers = new ArrayList<>();
     private final List<Promotion> promotions = new ArrayList<>();
     private final MigrationLog log;
+    private final TimelineKeeper timelines;
 
     private final Map<Long, CommitPoint> judgedFrom = new HashMap<>();
     private final Swaps swaps;
@@ -64,7 +65,7 @@ public final class Migrations {
         fills = new SourceFills(term);
         fence = new RequestFence(term);
         freedHolds = new FreedHolds(term, fence, this::watch);
-
+        timelines = new TimelineKeeper(term, generations);
         log = new MigrationLog(term.state().journal());
     }
 
@@ -205,6 +206,7 @@ public final class Migrations {
         log.follow(journal);
         fills.review(journal);
         spotChecks.review(journal, generations.isServing());
+        timelines.review(journal);
         judgedFrom.keySet().removeIf(migration -> journal.running(migration).isEmpty());
         swaps.review(journal);
         reviewPromotions(journal);
@@ -262,7 +264,9 @@ public final class Migrations {
     }
 
     public List<MigrationReport> history() {
-        return term.state().journal().reports(term.loop().wallMillis(), term::dataAwaitedBy);
+        return term.state().journal().reports(term.loop().wallMillis(), term::dataAwaitedBy).stream()
+                .map(timelines::timed)
+                .toList();
     }
 
     private Step swap(RunningMigration ready, Swaps.Finding.Valid merge) {
@@ -271,7 +275,8 @@ public final class Migrations {
                 ready.migration().id(),
                 term.loop().wallMillis(),
                 merge.text(),
-                Optional.of(sources).filter(all -> !all.isEmpty()));
+                Optional.of(sources).filter(all -> !all.isEmpty()),
+                timelines.untilTheSwap(ready.migration().id()));
     }
 
     MigrationReport report(long migration) {
@@ -285,6 +290,7 @@ public final class Migrations {
                         .findFirst())
                 .map(spotChecks::withUndecided)
                 .map(fills::withProgress)
+                .map(timelines::timed)
                 .orElseThrow(
                         () -> new SqlException(SqlState.INVALID_PARAMETER_VALUE, "there is no migration " + migration));
     }

@@ -9,6 +9,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.coordinator.epoch.SemanticsKeeper;
 import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Spans;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.QueuedMigration;
@@ -73,14 +74,15 @@ public final class QueueRunner {
             return CompletableFuture.completedFuture(Optional.of(new Starter.Result.Applied()));
         }
         PlanRequest request = Preparation.remainderOf(queued.get(), journal, new DeclarationPlanning(term).live());
-        return admit(journal, id, request)
+        Spans spans = term.timelines().newSpans();
+        return admit(journal, id, request, spans)
                 .thenComposeAsync(admission -> stepAfter(queued.get(), request, admission, journal), term.loop())
-                .thenComposeAsync(step -> record(id, step), term.loop())
+                .thenComposeAsync(step -> record(id, step, spans), term.loop())
                 .thenApply(result -> Optional.of(result).filter(_ -> !(result instanceof Starter.Result.Overtaken)));
     }
 
-    private CompletableFuture<Admission> admit(Journal journal, long id, PlanRequest request) {
-        return admissions.admit(journal, id, request).exceptionallyCompose(QueueRunner::refuseIfBroken);
+    private CompletableFuture<Admission> admit(Journal journal, long id, PlanRequest request, Spans spans) {
+        return admissions.admit(journal, id, request, spans).exceptionallyCompose(QueueRunner::refuseIfBroken);
     }
 
     /** One that waits only for sources has its {@link Preparation} begun, if it needs one. */
@@ -107,7 +109,11 @@ public final class QueueRunner {
                 .thenComposeAsync(
                         refusal -> refusal.<CompletableFuture<Admission>>map(why -> CompletableFuture.completedFuture(
                                         new Admission.Refused(new Problem(Problem.Kind.REFUSED, why))))
-                                .orElseGet(() -> admit(journal, entry.id(), tables)),
+                                .orElseGet(() -> admit(
+                                        journal,
+                                        entry.id(),
+                                        tables,
+                                        term.timelines().newSpans())),
                         term.loop())
                 .exceptionallyCompose(QueueRunner::refuseIfBroken)
                 .thenApplyAsync(
@@ -169,8 +175,8 @@ public final class QueueRunner {
                 .map(why -> refusal(entry.id(), why));
     }
 
-    private CompletableFuture<Starter.Result> record(long id, Step step) {
-        return starter.record(step)
+    private CompletableFuture<Starter.Result> record(long id, Step step, Spans spans) {
+        return starter.record(step, spans)
                 .thenCompose(result -> result instanceof Starter.Result.Unfit(String why)
                         ? starter.record(refusal(id, why))
                         : CompletableFuture.completedFuture(result));

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.change.Timeline;
 import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.PlanId;
@@ -144,9 +145,14 @@ public final class SpotChecks {
     private void start(PlanId plan, SpotCheckRun run) {
         underWay.add(plan);
         term.await(
-                CompletableFuture.supplyAsync(
-                        run::check,
-                        check -> checking.put(plan, Thread.ofVirtual().start(check))),
+                term.timelines()
+                        .spansOf(plan.migration())
+                        .timeAsync(
+                                Timeline.Kind.CHECK,
+                                () -> CompletableFuture.supplyAsync(
+                                        run::check,
+                                        check -> checking.put(
+                                                plan, Thread.ofVirtual().start(check)))),
                 result -> {
                     underWay.remove(plan);
                     undecided.put(plan.migration(), result.undecided());

@@ -2,7 +2,9 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Budget;
+import dev.shunt.change.Timeline;
 import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.coordinator.term.Spans;
 import dev.shunt.coordinator.term.StepFailedException;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Entry;
@@ -49,6 +51,18 @@ public final class Starter {
                 .thenComposeAsync(
                         first -> first.map(CompletableFuture::completedFuture).orElseGet(() -> takeTurn(attempt)),
                         term.loop());
+    }
+
+    /** If the step begins a migration, its timeline gets these spans. */
+    CompletableFuture<Result> record(Step step, Spans spans) {
+        long start = term.loop().wallMillis();
+        return record(step).thenApply(result -> {
+            if (result instanceof Result.Applied && step instanceof Step.BeginMigration begun) {
+                spans.endNow(Timeline.Kind.START, start);
+                term.timelines().add(begun.migration().id(), spans);
+            }
+            return result;
+        });
     }
 
     /** Fails if the outcome is unknown. */

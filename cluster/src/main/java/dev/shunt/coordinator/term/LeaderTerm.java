@@ -41,6 +41,7 @@ public final class LeaderTerm {
     private final Runnable review;
     private final AgreedClock clock;
     private final EventLoop loop;
+    private final Timelines timelines;
     private boolean ended;
     private boolean reviewDue;
     /** So that one which comes at each tick is logged once. */
@@ -52,6 +53,7 @@ public final class LeaderTerm {
         this.review = review;
         clock = new AgreedClock(surroundings.loop(), this::shape, ledger().publishedAtMillis());
         loop = new AgreedTimeLoop(surroundings.loop(), clock);
+        timelines = new Timelines(loop::wallMillis);
     }
 
     public boolean followsAVouch() {
@@ -104,6 +106,10 @@ public final class LeaderTerm {
 
     public SourceHost sources() {
         return surroundings.sources();
+    }
+
+    public Timelines timelines() {
+        return timelines;
     }
 
     public AwaitedCopies awaitedCopies() {

@@ -68,6 +68,7 @@ class CrowdingTest {
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
         var budget = new Budget(ownWindow, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
         return new Crowding(List.of(running), own, budget, 15 * GB, 0)

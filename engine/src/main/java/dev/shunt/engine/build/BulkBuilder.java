@@ -201,6 +201,11 @@ public final class BulkBuilder {
         return counts.report(running.keySet().stream().map(BackfillId::store).collect(Collectors.toSet()));
     }
 
+    /** Since the last call. */
+    public Map<BackfillId, Efforts.Effort> takeEfforts() {
+        return scheduler.efforts.take();
+    }
+
     /** How much of a range's rows may wait to be sent together. A backfill has two ranges at most, so all take an eighth of the shuffle's heap. */
     long bytesOfAMessage() {
         return Math.min(MESSAGE_BYTES, resources.heapBytes() / 16 / Math.max(1, peers.size() * running.size()));

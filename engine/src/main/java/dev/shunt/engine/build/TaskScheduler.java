@@ -23,6 +23,8 @@ import java.util.concurrent.CompletableFuture;
  * Migrations take turns, a step each, so that a short one does not wait for a long one.
  */
 final class TaskScheduler {
+    final Efforts efforts;
+
     private final BuildResources resources;
     /** By migration. The one that was served last comes last. */
     private final SequencedMap<Integer, TaskQueue> tasks = new LinkedHashMap<>();
@@ -66,6 +68,7 @@ final class TaskScheduler {
 
     TaskScheduler(BuildResources resources) {
         this.resources = resources;
+        efforts = new Efforts(resources.limit().meter());
     }
 
     void add(BuildTask task) {
@@ -140,7 +143,7 @@ final class TaskScheduler {
             trail.mark(
                     task.owners().stream().map(owner -> owner.backfill.store()).toList(), true);
             Credits.OF_NODE.giveWay();
-            more = task.step();
+            more = efforts.measure(task.owners(), task::step);
         } catch (RuntimeException | StackOverflowError | AssertionError failure) {
             task.owners().forEach(owner -> owner.fail(failure));
         } finally {

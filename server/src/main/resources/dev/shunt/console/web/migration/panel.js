@@ -7,6 +7,7 @@ import { actionsFor } from './actions.js';
 import { journal } from './journal.js';
 import { classTags, counted, phasePill } from './labels.js';
 import { othersUnderWay, waitingFor } from './queue.js';
+import { timeline } from './timeline.js';
 
 export function migrationPanel(cluster, migration) {
   const { id, author, phase, tables, estimate, started_at_millis: started } = migration;
@@ -26,6 +27,7 @@ export function migrationPanel(cluster, migration) {
     h('div.actions', {}, actionsFor(cluster, migration)),
     othersUnderWay(cluster, migration),
     section('Journal', journal(migration, cluster.journalOf(migration))),
+    migration.timeline?.spans.length > 0 && section('Timeline', timeline(migration.timeline)),
     section('Changes',
       h('p', {}, counted(migration)),
       h('p', {}, classTags(tables), !ended && h('span.quiet', {}, ` ${untouched(cluster.graph, tables)} untouched in the whole graph`)),

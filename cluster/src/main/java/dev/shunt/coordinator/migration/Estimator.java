@@ -1,0 +1,218 @@
+package dev.shunt.coordinator.migration;
+
+import dev.shunt.change.Budget;
+import dev.shunt.coordinator.epoch.TrafficMeter;
+import dev.shunt.coordinator.term.LeaderTerm;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.estimate.CostModel;
+import dev.shunt.estimate.Forecast;
+import dev.shunt.estimate.Judge;
+import dev.shunt.estimate.Observations;
+import dev.shunt.estimate.Remedies;
+import dev.shunt.estimate.RetainedState;
+import dev.shunt.estimate.Scope;
+import dev.shunt.estimate.SourceFillCost;
+import dev.shunt.estimate.Speed;
+import dev.shunt.estimate.sample.Depth;
+import dev.shunt.estimate.sample.ExpressionTimer;
+import dev.shunt.estimate.sample.SampleLimit;
+import dev.shunt.ledger.Journal;
+import dev.shunt.planner.Plan;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Estimates a plan from samples of the live stores, and judges it against a budget. A refusal always rests on a close look. */
+final class Estimator {
+    private static final Logger LOG = LoggerFactory.getLogger(Estimator.class);
+    private static final Duration RETRY_DELAY = Duration.ofMillis(250);
+    private static final Duration PATIENCE_FOR_SAMPLES = Duration.ofSeconds(20);
+
+    /** Long enough for the {@link TrafficMeter} to have forgotten a burst. */
+    private static final Duration SECOND_LOOK = Duration.ofSeconds(3);
+
+    private static final double SECONDS_WORTH_A_CLOSE_LOOK = 15;
+    private static final double WIDE_MARGIN = 2;
+
+    enum Look {
+        GLANCE,
+        CLOSE
+    }
+
+    /** @param compared further stores to sample, as an objection to the new state's upkeep is checked against what that replaces */
+    record Candidate(
+            Plan plan,
+            Scope scope,
+            Budget budget,
+            Speed speed,
+            KeyCounter keys,
+            List<StoreId> compared,
+            SourceFillCost fills) {
+        Candidate comparing() {
+            return new Candidate(plan, scope, budget, speed, keys, scope.sampledToCompare(), fills);
+        }
+
+        /** Each plan for one change has the same fills, but for a rebuild, which has none. */
+        Candidate with(SourceFillCost cost) {
+            return new Candidate(plan, scope, budget, speed, keys, compared, cost);
+        }
+    }
+
+    private final LeaderTerm term;
+    private final Surveyor surveyor;
+    private final Executor background;
+
+    Estimator(LeaderTerm term, Surveyor surveyor, Executor background) {
+        this.background = background;
+        this.term = term;
+        this.surveyor = surveyor;
+    }
+
+    CompletableFuture<Ruling> glance(Journal journal, Plan plan) {
+        return rule(candidate(journal, plan, Budget.UNLIMITED, surveyor.newCounter()), Look.GLANCE, Duration.ZERO);
+    }
+
+    Candidate candidate(Journal journal, Plan plan, Budget budget, KeyCounter keys) {
+        return new Candidate(
+                plan,
+                new Scope(journal.live(), plan),
+                budget,
+                Speed.learntFrom(
+                        journal.history().reports(), term.shape(), term.loop().cores()),
+                keys,
+                List.of(),
+                SourceFillCost.NONE);
+    }
+
+    CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {
+        if (first.objections().stream().anyMatch(Judge.Objection::dueToTraffic)) {
+            return rule(candidate.comparing(), Look.CLOSE, SECOND_LOOK);
+        }
+        boolean harmless = first.objections().isEmpty()
+                && (first.hasWideMargin() || first.forecast().estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK);
+        return harmless || look == Look.CLOSE
+                ? CompletableFuture.completedFuture(first)
+                : rule(candidate.comparing(), Look.CLOSE, Duration.ZERO);
+    }
+
+    CompletableFuture<Ruling> rule(Candidate candidate, Look look) {
+        return rule(candidate, look, Duration.ZERO);
+    }
+
+    /** A budget is judged only on samples of all shards, so it waits out a failover. */
+    private CompletableFuture<Ruling> rule(Candidate candidate, Look look, Duration delay) {
+        return rule(candidate, look, delay, term.loop().now().plus(delay).plus(PATIENCE_FOR_SAMPLES));
+    }
+
+    private CompletableFuture<Ruling> rule(Candidate candidate, Look look, Duration delay, Duration deadline) {
+        int shards = term.shape().shardCount();
+        Depth depth = look == Look.CLOSE ? candidate.scope.closeLook(shards) : candidate.scope.glance(shards);
+        List<StoreId> stores = candidate.scope.sampled();
+        Duration start = term.loop().now().plus(delay);
+        var due = new CompletableFuture<Void>();
+        term.loop().schedule(delay, () -> due.complete(null));
+        return due.thenComposeAsync(
+                        _ -> {
+                            if (term.hasEnded()) {
+                                throw LeaderTerm.notCoordinator();
+                            }
+                            if (start.compareTo(deadline) > 0) {
+                                throw new SqlException(
+                                        SqlState.CLUSTER_UNAVAILABLE,
+                                        "some shards give no samples, so the budget cannot be judged; see the coordinator's log");
+                            }
+                            return surveyor.survey(look == Look.CLOSE ? sampledClosely(candidate) : stores, depth);
+                        },
+                        term.loop())
+                .thenComposeAsync(
+                        survey -> survey.complete() || candidate.budget.isUnlimited()
+                                ? ruleOn(survey, candidate, look, deadline)
+                                : rule(candidate, look, RETRY_DELAY, deadline),
+                        background)
+                .whenComplete((_, _) -> LOG.debug(
+                        "estimated from {} stores at {} in {} ms",
+                        stores.size(),
+                        depth,
+                        term.loop().since(start).toMillis()));
+    }
+
+    private List<StoreId> sampledClosely(Candidate candidate) {
+        Observations.Traffic traffic = surveyor.traffic();
+        return Stream.of(
+                        candidate.scope.sampled(),
+                        new RetainedState(candidate.plan.next()).sampled(traffic),
+                        candidate.compared)
+                .flatMap(List::stream)
+                .distinct()
+                .toList();
+    }
+
+    /** A close look counts the keys of the joins that its samples cannot bound, once all nodes are able to. */
+    private CompletableFuture<Ruling> ruleOn(
+            Surveyor.Survey survey, Candidate candidate, Look look, Duration deadline) {
+        Ruling ruling = rule(candidate, look, survey.observations());
+        if (ruling.scansWanted().isEmpty() || look == Look.GLANCE || !survey.complete()) {
+            return CompletableFuture.completedFuture(ruling);
+        }
+        return CompletableFuture.completedFuture(ruling.scansWanted())
+                .thenComposeAsync(
+                        scans -> candidate.keys.count(scans, survey.observations(), candidate.budget), term.loop())
+                .thenComposeAsync(
+                        counted -> counted.complete() || candidate.budget.isUnlimited()
+                                ? ruleOn(counted, candidate, look, deadline)
+                                : rule(candidate, look, RETRY_DELAY, deadline),
+                        background);
+    }
+
+    private Ruling rule(Candidate candidate, Look look, Observations observed) {
+        try {
+            return SampleLimit.call(() -> forecast(candidate, look, observed));
+        } catch (RuntimeException failure) {
+            // Expressions are run on made-up rows here. If that fails, it must not bar a change that has no budget.
+            if (!candidate.budget.isUnlimited()) {
+                throw failure;
+            }
+            LOG.warn("could not estimate a migration", failure);
+            return new Ruling(
+                    Forecast.blind(candidate.speed),
+                    List.of(),
+                    List.of(),
+                    0,
+                    List.of(),
+                    false,
+                    observed.freeDiskBytes());
+        }
+    }
+
+    private Ruling forecast(Candidate candidate, Look look, Observations observed) {
+        ExpressionTimer timer = look == Look.GLANCE
+                ? ExpressionTimer.forAGlance(term.loop()::processorNanos)
+                : new ExpressionTimer(term.loop()::processorNanos);
+        var model = new CostModel(
+                candidate.plan,
+                candidate.scope,
+                observed,
+                surveyor.onTheseMachines(candidate.speed),
+                candidate.budget,
+                timer);
+        Forecast forecast = model.forecast();
+        List<Judge.Objection> objections = Judge.objections(
+                candidate.fills.addedTo(forecast, candidate.budget), candidate.budget, observed.freeDiskBytes());
+        return new Ruling(
+                forecast,
+                objections,
+                objections.isEmpty() ? List.of() : Remedies.of(model, candidate.fills, candidate.budget),
+                model.secondsLostToPatches(),
+                model.scansWanted(),
+                model.scansWanted().isEmpty()
+                        && WIDE_MARGIN * forecast.peakBytes() < observed.freeDiskBytes()
+                        && WIDE_MARGIN * forecast.bestDay().upkeepShare() < 1,
+                observed.freeDiskBytes());
+    }
+}

@@ -1,0 +1,166 @@
+package dev.shunt.coordinator.term;
+
+import dev.shunt.change.Timeline;
+import dev.shunt.change.Timeline.Kind;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.engine.program.BackfillId;
+import dev.shunt.ledger.RunningMigration;
+import dev.shunt.protocol.ToWorker.EpochReport;
+import dev.shunt.topology.NodeId;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.LongSupplier;
+import java.util.stream.Stream;
+
+/** Gathers the {@link Timeline} of each migration, from all parts of one coordinator. Nothing is decided by it. */
+public final class Timelines {
+    private static final class Recording {
+        private final Spans spans;
+        private final List<StageRecord> stages = new ArrayList<>();
+        private Optional<Kind> awaited = Optional.empty();
+        private long awaitedSinceMillis;
+
+        Recording(Spans spans) {
+            this.spans = spans;
+        }
+    }
+
+    private final LongSupplier clock;
+    private final Map<Long, Recording> byMigration = new TreeMap<>();
+    private final Map<BackfillId, StageRecord> running = new HashMap<>();
+
+    Timelines(LongSupplier wallMillis) {
+        clock = wallMillis;
+    }
+
+    /** For a change that is no migration yet. */
+    public Spans newSpans() {
+        return new Spans(clock);
+    }
+
+    public Spans spansOf(long migration) {
+        return recordingOf(migration).spans;
+    }
+
+    private Recording recordingOf(long migration) {
+        return byMigration.computeIfAbsent(migration, _ -> new Recording(newSpans()));
+    }
+
+    public void add(long migration, Spans more) {
+        more.all().forEach(spansOf(migration)::add);
+    }
+
+    /** Says what the migration waits for from now on, if that has no span of its own. */
+    public void awaits(long migration, Optional<Kind> kind) {
+        Recording recording = recordingOf(migration);
+        if (!kind.equals(recording.awaited)) {
+            recording.awaited.ifPresent(ended -> recording.spans.endNow(ended, recording.awaitedSinceMillis));
+            recording.awaited = kind;
+            recording.awaitedSinceMillis = clock.getAsLong();
+        }
+    }
+
+    public boolean hasStages(long migration) {
+        return !recordingOf(migration).stages.isEmpty();
+    }
+
+    public boolean isComputing(long migration) {
+        return recordingOf(migration).stages.stream().anyMatch(stage -> !stage.computing.isEmpty());
+    }
+
+    /** For when no generation runs. The next begins new stages. */
+    public void backfillsStopped() {
+        for (StageRecord stage : running.values()) {
+            stage.lastUntil(clock.getAsLong());
+            stage.computing.clear();
+        }
+        running.clear();
+    }
+
+    /** Takes what all nodes have reported after an epoch. Backfills that are new to it began with that epoch. */
+    public void epochEnded(
+            BuildStatus agreed,
+            long startedAtMillis,
+            List<NodeId> nodes,
+            List<EpochReport> reports,
+            List<RunningMigration> filling) {
+        for (BackfillId backfill : agreed.running()) {
+            StageRecord known = running.get(backfill);
+            boolean runsAgain = known != null
+                    && !known.computing.contains(backfill)
+                    && !agreed.computed().contains(backfill);
+            if (known == null || runsAgain) {
+                filling.forEach(migration -> beginIfOwn(migration, backfill, startedAtMillis));
+            }
+        }
+        running.forEach((backfill, stage) -> agreed.scans().forEach((scan, count) -> {
+            if (scan.store() == backfill.store()) {
+                stage.read(scan, count.read());
+            }
+        }));
+        for (int index = 0; index < nodes.size(); index++) {
+            NodeId node = nodes.get(index);
+            reports.get(index)
+                    .efforts()
+                    .orElse(Map.of())
+                    .forEach((backfill, effort) ->
+                            Optional.ofNullable(running.get(backfill)).ifPresent(stage -> stage.spent(node, effort)));
+        }
+        follow(agreed);
+    }
+
+    private void beginIfOwn(RunningMigration migration, BackfillId backfill, long atMillis) {
+        if (migration.plan().transition().fills().contains(backfill.fill())) {
+            List<StageRecord> stages = recordingOf(migration.migration().id()).stages;
+            if (stages.isEmpty() || (stages.getLast().startedAtMillis != atMillis && stages.size() < Spans.MOST)) {
+                stages.add(new StageRecord(atMillis));
+            }
+            stages.getLast().add(backfill, viewsOf(new StoreId(backfill.store()), migration));
+            running.put(backfill, stages.getLast());
+        }
+    }
+
+    private static List<String> viewsOf(StoreId store, RunningMigration migration) {
+        return migration.plan().work().entrySet().stream()
+                .filter(view -> view.getValue().stores().contains(store))
+                .map(Map.Entry::getKey)
+                .sorted()
+                .toList();
+    }
+
+    /** Takes what all nodes have reported, at any time. */
+    public void follow(BuildStatus agreed) {
+        long now = clock.getAsLong();
+        running.forEach((backfill, stage) -> {
+            stage.lastUntil(now);
+            if (agreed.computed().contains(backfill) || !agreed.running().contains(backfill)) {
+                stage.computing.remove(backfill);
+            }
+        });
+        running.keySet().retainAll(agreed.running());
+    }
+
+    /** As far as it has come. */
+    public Optional<Timeline> of(long migration) {
+        return Optional.ofNullable(byMigration.get(migration))
+                .map(recording -> new Timeline(Stream.concat(
+                                recording.spans.all().stream(),
+                                recording.stages.stream().map(StageRecord::span))
+                        .sorted(Comparator.comparingLong(Timeline.Span::startedAtMillis))
+                        .toList()));
+    }
+
+    public List<Long> migrations() {
+        return List.copyOf(byMigration.keySet());
+    }
+
+    public void forget(long migration) {
+        byMigration.remove(migration);
+    }
+}
