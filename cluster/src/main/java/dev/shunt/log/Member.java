@@ -354,6 +354,7 @@ final class Member {
             throw new IOException("Ratis has closed the log");
         } else if (open.isAlive() && open.knowsItsVoters() && !open.hasStoppedStanding()) {
             open.checkLeadership();
+            open.standIfTheLeaderHasEnded();
             if (audit.isOutvoted(open)) {
                 giveUpLog();
             }

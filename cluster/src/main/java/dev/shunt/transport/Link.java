@@ -63,6 +63,9 @@ final class Link implements Connection.Listener {
     private int ticksOfHope;
     private boolean refusalReported;
 
+    /** Since the last tick. */
+    private boolean hasRedialled;
+
     private enum State {
         IDLE,
         DIALING,
@@ -180,6 +183,7 @@ final class Link implements Connection.Listener {
     }
 
     private void tick() {
+        hasRedialled = false;
         ticksOfHope = Math.max(0, ticksOfHope - 1);
         if (++ticksUnheard > SILENT_AFTER_TICKS && !silent) {
             silent = true;
@@ -275,6 +279,11 @@ final class Link implements Connection.Listener {
             // A proxy accepts the connection, and closes it when it finds nobody behind it.
             refused = state == State.DIALING;
             hangUp();
+            // That shows at once whether the peer's process has ended.
+            if (!refused && !hasRedialled) {
+                hasRedialled = true;
+                dial();
+            }
         }
     }
 

@@ -180,11 +180,13 @@ public final class Roster {
 
     /** One node missing from a cluster that has run before is most likely the coordinator that has just died. */
     public boolean isSettled() {
-        long missing = term.shape().nodes().stream()
+        List<NodeId> missing = term.shape().nodes().stream()
                 .filter(node -> !up.containsKey(node))
-                .count();
-        Duration grace = missing == 1 && term.state().generation().number() > 0 ? GRACE_IN_FAILOVER : GRACE;
-        return missing == 0 || term.loop().since(startedAt).compareTo(grace) > 0;
+                .toList();
+        boolean isFailover = missing.size() == 1 && term.state().generation().number() > 0;
+        return missing.isEmpty()
+                || (isFailover && term.transport().isRefusedBy(missing.getFirst()))
+                || term.loop().since(startedAt).compareTo(isFailover ? GRACE_IN_FAILOVER : GRACE) > 0;
     }
 
     /** Whether a new coordinator's first probe of the node is still on its way. It may then be well, and serve or pin reads. */

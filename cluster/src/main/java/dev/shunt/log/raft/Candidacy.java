@@ -23,6 +23,16 @@ public record Candidacy(RequestVoteRequestProto request) {
                 .build());
     }
 
+    /** A pre-vote, by a candidate that is in {@code term}. */
+    static Candidacy trial(NodeId candidate, NodeId voter, long term, LogPosition last) {
+        return new Candidacy(RequestVoteRequestProto.newBuilder()
+                .setServerRequest(RatisNames.request(candidate, voter))
+                .setPreVote(true)
+                .setCandidateTerm(term)
+                .setCandidateLastEntry(RatisNames.termIndex(last).toProto())
+                .build());
+    }
+
     public NodeId node() {
         return RatisNames.node(request.getServerRequest().getRequestorId());
     }

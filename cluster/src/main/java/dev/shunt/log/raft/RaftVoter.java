@@ -59,6 +59,7 @@ public final class RaftVoter implements AutoCloseable {
     private final ConfigurationGuard configurations = new ConfigurationGuard();
     private final ElectionTimeouts settings;
     private final VoteRequests voteRequests;
+    private final EarlyElection earlyElection;
     private final RatisRpc rpc;
     private final Machine machine;
     private final RaftServer server;
@@ -83,6 +84,7 @@ public final class RaftVoter implements AutoCloseable {
         settings =
                 new ElectionTimeouts(host.budget().toProperties(), host.disk().ratisFolder());
         voteRequests = new VoteRequests(host, this::extendElection);
+        earlyElection = new EarlyElection(host.transport());
         rpc = new RatisRpc(host, configurations, voteRequests);
         machine = new Machine(host, contents.snapshot(), this::termLed, this::purgeBehind, this::markIfOnlyCopy);
         server = RaftServer.newBuilder()
@@ -163,15 +165,19 @@ public final class RaftVoter implements AutoCloseable {
         if (!started || !isAlive()) {
             return Optional.empty();
         }
-        LogPosition last = Optional.ofNullable(division.getRaftLog().getLastEntryTermIndex())
-                .map(RatisNames::position)
-                .or(() -> machine.snapshot().map(SnapshotFile::last))
-                .orElse(LogPosition.EMPTY);
+        LogPosition last = last();
         Optional<LogReport> report = DecidingVoters.of(division.getRaftConf(), division.getRaftLog())
                 .map(voters -> new LogReport(
                         term(), last, voters, intact, host.trusted().getAsBoolean(), leads()));
         // A log that has just been closed looks empty.
         return isAlive() ? report : Optional.empty();
+    }
+
+    private LogPosition last() {
+        return Optional.ofNullable(division.getRaftLog().getLastEntryTermIndex())
+                .map(RatisNames::position)
+                .or(() -> machine.snapshot().map(SnapshotFile::last))
+                .orElse(LogPosition.EMPTY);
     }
 
     /** Whether this voter's log or snapshot has an entry that is known to be committed. */
@@ -290,6 +296,31 @@ public final class RaftVoter implements AutoCloseable {
                 .toByteArray();
     }
 
+    /** To be called ten times a second. Ratis stands at once only at its leader's request, so this makes one in the name of the dead. */
+    public void standIfTheLeaderHasEnded() throws IOException {
+        Optional<EarlyElection.Following> ended = following()
+                .filter(own -> host.trusted().getAsBoolean() && own.voters().isFirmlyHeldBy(self))
+                .filter(earlyElection::shouldStand);
+        if (ended.isPresent()) {
+            LOG.info(
+                    "Standing at once, as most voters find that {} is not running",
+                    ended.get().leader());
+            var _ = stand(StartLeaderElectionRequestProto.newBuilder()
+                    .setServerRequest(RatisNames.request(ended.get().leader(), self))
+                    .setLeaderLastEntry(RatisNames.termIndex(ended.get().last()).toProto())
+                    .build()
+                    .toByteArray());
+        }
+    }
+
+    private Optional<EarlyElection.Following> following() {
+        DivisionInfo info = division.getInfo();
+        return Optional.ofNullable(info.getLeaderId())
+                .filter(_ -> info.isFollower() && votes())
+                .map(leader -> new EarlyElection.Following(
+                        RatisNames.node(leader.toByteString()), term(), last(), voterSet()));
+    }
+
     public SortedSet<NodeId> votersCaughtUp() {
         SortedSet<NodeId> caughtUp = termLed().isPresent() ? selfAnd(Replicator::isCaughtUp) : new TreeSet<>();
         caughtUp.retainAll(voterSet().current());
@@ -316,6 +347,9 @@ public final class RaftVoter implements AutoCloseable {
     }
 
     public byte[] vote(Candidacy candidacy) throws IOException {
+        if (following().filter(own -> earlyElection.supports(candidacy, own)).isPresent()) {
+            return candidacy.answer(true, candidacy.term());
+        }
         RequestVoteReplyProto reply = server.requestVote(candidacy.request());
         if (!candidacy.isTrial()) {
             if (reply.getServerReply().getSuccess()) {
