@@ -21,7 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 /**
  * How soon a thread needs a core when it wakes. An epoch takes every core, and each hop of a read or a write would wait
  * for a shard's turn to end. Linux, since 6.12, lets a thread with short turns go first. Unlike a priority, that changes
- * nobody's share of the processor, so a busy machine cannot starve the shards. Only elastic work has a smaller share.
+ * nobody's share of the processor, so a busy machine cannot starve the shards. Only {@link #ELASTIC} work has a smaller share.
  * Elsewhere this does nothing.
  */
 public enum Urgency {

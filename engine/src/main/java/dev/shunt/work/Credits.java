@@ -10,7 +10,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Divides a node's cores between prompt work, which is never held, and elastic work: backfills, planning, checks, long scans, repairs and
- * large merges. Elastic work runs on threads of a lower priority, and calls {@link #giveWay} every few milliseconds.
+ * large merges. Elastic work calls {@link #giveWay} every few milliseconds.
  *
  * <p>While epochs are on time, nothing is held. Once they are late, elastic work earns processor time for each core on which no epoch is
  * computing, pays for what it uses, and waits while it is in debt. So a node that waits at a barrier for a slower one holds nothing

@@ -129,7 +129,7 @@ public final class LeaderTerm {
         return CompletableFuture.supplyAsync(work, surroundings.background());
     }
 
-    /** For work that no write or read waits for. It gets what they leave of the cores, and so do the threads that it starts. */
+    /** For work that no write or read waits for. Its loops should call {@link dev.shunt.work.Credits#giveWay}. */
     public <T> CompletableFuture<T> asElasticWork(Supplier<T> work) {
         return CompletableFuture.supplyAsync(work, surroundings.elastic());
     }
