@@ -20,3 +20,11 @@ So its writes and its messages have guarantees of their own.
 
 **What is not proved.** The node's own work is counted against the pool, but is never refused by it: a client could otherwise have views set aside. Its limits alone add up to more than the heap, and what clients hold is not taken back.
 To close that, epochs would have to wait for memory, and the pool would have to cancel queries and drop prepared statements. Planning, samples, the log's cache and sources have limits but no gauge.
+
+## The node's own shares
+Its fourteen limits add up to 232% of the heap. Cutting them to fit would take over half from each, and set views aside that now fit. So they stay as limits for a use that is alone, and the
+pool says when they are too much together: while it is overdrawn, every use that can evict, spill or wait keeps to a quarter of its limit. That is the caches of index pages, filters and patterns,
+scratch maps, unsaved changes, and all of an epoch's or a shuffle's rows that can spill. Nothing fails for it, so a client still cannot have a view set aside. Planning is now counted.
+
+**This is not a proof.** The limits that cannot shrink are still over the heap: an epoch's long values, send queues, the backlog, the log, planning, samples, sources and sinks.
+It has unit tests, and has not been run against a node at the edge of its heap.

@@ -74,3 +74,28 @@ Counting a checkpoint without its leader's flush would end the wait for the save
 | The replay, in which that node read 1.5 GB | 3.3 |
 
 Epochs had taken 0.85 s before that node led. So the warm-up now also reads the replicas' files, smallest first, as far as memory is free and for at most 9 s. What that gains has not been measured.
+
+## Warming up on the node's own rows
+**Problem.** With three nodes of one core at 70% of capacity, a node's return stopped acknowledgements for 6.3 s, longer than its death had. The warm-up had taken 11 s, but
+its 1,967 changes only load classes: no loop over rows runs often enough to be compiled, and it has no exchange, seal or file. The first real epoch took 4.8 s for 18,000 writes.
+
+| Option | |
+|---|---|
+| More made-up rows | Their values come from seven for each column, so that joins meet. Thousands of them make hot keys and huge joins. Not built |
+| Real epochs on a fork of the replicas | A node of a large cluster holds few shards, and what it sends to the others has nowhere to go. Not built |
+| Taking the shards back one at a time | Each step is a handover, and the first still has all the interpreting. Not built |
+| **Two engines on the heap, fed 2 MB of the replicas' base rows** | Chosen (`Practice`). It inserts, updates and deletes them, with exchanges and checkpoints, for three passes or 15 s |
+
+Its epochs of 11,500 changes took 3.9 s at first, and 0.7 to 1.3 s at the end. One run of each, on a crowded machine; this practice had 20 s.
+
+| | Before | After |
+|---|--:|--:|
+| The first large epoch | 4.8 s for 18,000 writes | 2.9 s for 64,000 |
+| For each write | 265 µs | 45 µs; 30 when warm |
+| Worst lag, s | 7.9 | 5.0 |
+| Longest wait of a read, s | 2.9 | 0.2 |
+| Longest gap in acknowledgements, s | 6.3 | 2.8 |
+| From its first report until it leads, s | 12 | 21 |
+
+The gap of 2.8 s was no longer the return's: there were as long ones before the node led. The price is a slower rolling restart, by up to 10 s a node.
+A node with fewer than 2,000 rows, or with an empty disk, still takes the made-up rows.

@@ -30,7 +30,6 @@ final class SpillingMap implements ScratchMap {
     /** A tree is full at this size while all together are past their share. A source has one for each table that it replaces. */
     private static final int CROWDED_TREE_BYTES = 512 << 10;
 
-    private static final long MOST_BYTES_OF_ALL = NodeShare.SCRATCH_MAPS.limitBytes();
     private static final AtomicLong BYTES_OF_ALL = new AtomicLong();
 
     private final Scratch scratch;
@@ -59,8 +58,9 @@ final class SpillingMap implements ScratchMap {
         recent.put(key, value);
         long bytes = (long) key.length + value.length + ENTRY_OVERHEAD_BYTES;
         recentBytes += bytes;
-        boolean isFull =
-                recentBytes >= (BYTES_OF_ALL.addAndGet(bytes) > MOST_BYTES_OF_ALL ? CROWDED_TREE_BYTES : TREE_BYTES);
+        long ofAll = BYTES_OF_ALL.addAndGet(bytes);
+        boolean isFull = recentBytes >= TREE_BYTES
+                || (recentBytes >= CROWDED_TREE_BYTES && ofAll > NodeShare.SCRATCH_MAPS.allowedBytes());
         long needed = Math.min(recentBytes, TREE_BYTES) + (isFull || filter != null ? filterBytes() : 0);
         if (needed > chargedBytes) {
             charge(needed - chargedBytes);

@@ -3,6 +3,7 @@ package dev.shunt.replica;
 import com.sun.management.OperatingSystemMXBean;
 import dev.shunt.batch.Sizes;
 import dev.shunt.loop.Urgency;
+import dev.shunt.memory.NodeShare;
 import dev.shunt.replica.files.Disk;
 import dev.shunt.replica.files.FileServer;
 import dev.shunt.replica.files.Scratch;
@@ -29,6 +30,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -139,6 +141,16 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         return new CacheWarmer(free, longest).read(sizes);
     }
 
+    /** Opens the checkpoint that each replica is at, however old, and leaves out those that cannot be read. It blocks. */
+    public Map<ShardId, StateSnapshot> readInstalled() {
+        var open = new TreeMap<ShardId, StateSnapshot>();
+        replicas.forEach((shard, replica) -> replica.inspect(
+                        (files, _) -> SavedState.open(files, files.installed().orElseThrow()))
+                .handle((state, failure) -> failure == null ? open.put(shard, state) : null)
+                .join());
+        return open;
+    }
+
     Scrubber scrubber(BooleanSupplier replicated) {
         return new Scrubber(replicas.values(), replicated);
     }
@@ -233,7 +245,8 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     public Pressure pressure() {
         StateResources states = resources.states();
         return new Pressure(
-                states.unsavedBytes().get() / (UNSAVED_SHARE * heapBudgetBytes),
+                states.unsavedBytes().get()
+                        / (UNSAVED_SHARE * Math.min(heapBudgetBytes, NodeShare.RUNS.allowedBytes())),
                 states.pinnedBytes().get() / ((1 - UNSAVED_SHARE) * heapBudgetBytes),
                 freeDiskBytes(),
                 replicas.values().stream().anyMatch(Replica::awaitsSeal));

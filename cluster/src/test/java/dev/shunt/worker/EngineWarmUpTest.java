@@ -5,11 +5,28 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.codec.Codec;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.engine.Engine;
+import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.engine.build.BuildResources;
+import dev.shunt.engine.guard.WorkLimit;
+import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Planner;
 import dev.shunt.rehearsal.EngineExercise;
+import dev.shunt.rehearsal.Practice;
+import dev.shunt.storage.memory.MemoryState;
+import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
+import dev.shunt.value.KeyCodec;
+import dev.shunt.value.RowCodec;
+import java.math.BigDecimal;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 
@@ -41,9 +58,61 @@ class EngineWarmUpTest {
     }
 
     @Test
+    void aPracticeWritesTheReplicasOwnRowsThroughTheWholeGraph() {
+        try (var replica = new MemoryState()) {
+            fill(replica, 1_000);
+            try (var practice = new Practice(EngineExercise.of(live), Map.of(new ShardId(0), replica), 1 << 20)) {
+                assertThat(practice.rowCount()).isEqualTo(1_010);
+                // Enough for inserts, updates and deletes of each row, over runs in files.
+                assertThat(IntStream.range(0, 20).map(_ -> practice.runEpoch()).sum())
+                        .isGreaterThan(3_000);
+            }
+        }
+    }
+
+    @Test
+    void itTakesNoMoreOfThemThanItMay() {
+        try (var replica = new MemoryState()) {
+            fill(replica, 1_000);
+            try (var practice = new Practice(EngineExercise.of(live), Map.of(new ShardId(0), replica), 1_000)) {
+                assertThat(practice.rowCount()).isBetween(20, 200);
+            }
+        }
+    }
+
+    private void fill(MemoryState replica, int sales) {
+        var changes = new ArrayList<RowChange>();
+        for (long id = 0; id < sales; id++) {
+            changes.add(upsert("sales", id, id % 10, BigDecimal.valueOf(id, 2)));
+            changes.add(upsert("shops", id % 10, "town " + id % 5));
+        }
+        var node = new NodeId(0);
+        var tasks = new ArrayDeque<Runnable>();
+        var engine = new Engine(
+                node,
+                List.of(node),
+                Map.of(new ShardId(0), replica),
+                (_, _) -> {},
+                tasks::add,
+                new BuildResources(tasks::add, 1, 1 << 20));
+        var epoch = engine.run(1, live.dataflow(), ShardWrites.byShard(changes, 1), BuildOrder.NONE, WorkLimit.NONE);
+        while (!epoch.isDone()) {
+            tasks.remove().run();
+        }
+        var _ = epoch.join();
+    }
+
+    private RowChange upsert(String table, Object... row) {
+        return new RowChange(
+                live.catalog().tables().get(table).store().id(),
+                KeyCodec.encode(new Object[] {row[0]}),
+                RowCodec.encode(row));
+    }
+
+    @Test
     void itIsOverHoweverTheExerciseEnds() throws InterruptedException {
         for (byte[] exercise : List.of(sent, new byte[0])) {
-            var warmUp = new EngineWarmUp(_ -> 0);
+            var warmUp = new EngineWarmUp(_ -> 0, Map::of);
             assertThat(warmUp.isOver()).isFalse();
             warmUp.warmUp(exercise);
             while (!warmUp.isOver()) {
@@ -54,7 +123,7 @@ class EngineWarmUpTest {
 
     @Test
     void andOnceTheNodeLeads() {
-        var warmUp = new EngineWarmUp(_ -> 0);
+        var warmUp = new EngineWarmUp(_ -> 0, Map::of);
         warmUp.end();
         assertThat(warmUp.isOver()).isTrue();
     }

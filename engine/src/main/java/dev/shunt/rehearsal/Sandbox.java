@@ -104,7 +104,7 @@ final class Sandbox implements AutoCloseable {
     }
 
     /** A window that no store reads is computed only when it is read, so no epoch has met its largest partition. */
-    private static LongConsumer lender() {
+    static LongConsumer lender() {
         var lent = new AtomicLong();
         return bytes -> {
             if (lent.addAndGet(bytes) > MEMORY.bytes() && bytes > 0) {

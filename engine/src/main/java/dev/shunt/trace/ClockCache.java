@@ -2,6 +2,7 @@ package dev.shunt.trace;
 
 import java.lang.ref.WeakReference;
 import java.util.ArrayDeque;
+import java.util.function.LongSupplier;
 
 /**
  * Bounds the heap that values take which can be read again. Their owners hold them, in slots, so a hit takes no lock and no hash, and a value goes
@@ -17,7 +18,7 @@ final class ClockCache {
     /** While it is full, the hand passes one byte for so many on offer. */
     private static final int OFFERED_PER_PASSED = 8;
 
-    private final long mostBytes;
+    private final LongSupplier allowedBytes;
 
     /** The hand is at the first. */
     private final ArrayDeque<Kept> ring = new ArrayDeque<>();
@@ -59,7 +60,12 @@ final class ClockCache {
     }
 
     ClockCache(long mostBytes) {
-        this.mostBytes = mostBytes;
+        this(() -> mostBytes);
+    }
+
+    /** If it is allowed less than it keeps, it gives the rest up at the next offer. */
+    ClockCache(LongSupplier allowedBytes) {
+        this.allowedBytes = allowedBytes;
     }
 
     long keptBytes() {
@@ -83,10 +89,15 @@ final class ClockCache {
             ring.removeIf(entry -> entry.refersTo(null));
             keptBytes = ring.stream().mapToLong(entry -> entry.bytes).sum();
         }
+        long mostBytes = allowedBytes.getAsLong();
+        while (keptBytes > mostBytes) {
+            pass(ring.removeFirst(), false);
+        }
         if (keptBytes + bytes > mostBytes) {
             bytesToPass += bytes / OFFERED_PER_PASSED;
             while (bytesToPass > 0 && !ring.isEmpty()) {
-                pass(ring.removeFirst());
+                bytesToPass -= ring.getFirst().bytes;
+                pass(ring.removeFirst(), true);
             }
         }
         if (keptBytes + bytes > mostBytes) {
@@ -99,10 +110,9 @@ final class ClockCache {
         return true;
     }
 
-    private synchronized void pass(Kept entry) {
-        bytesToPass -= entry.bytes;
+    private synchronized void pass(Kept entry, boolean sparesUsed) {
         Slot<?> slot = entry.get();
-        if (slot != null && slot.used) {
+        if (sparesUsed && slot != null && slot.used) {
             slot.used = false;
             ring.add(entry);
             return;

@@ -5,8 +5,8 @@ import dev.shunt.memory.NodeShare;
 
 /** A few hundred neighbouring blocks of a run, with their filter and their {@link IndexPage}. Those two are on the heap only while a cache has room. */
 final class RunSegment {
-    private static final ClockCache PAGES = new ClockCache(NodeShare.INDEX_PAGES.limitBytes());
-    private static final ClockCache FILTERS = new ClockCache(NodeShare.FILTERS.limitBytes());
+    private static final ClockCache PAGES = new ClockCache(NodeShare.INDEX_PAGES::allowedBytes);
+    private static final ClockCache FILTERS = new ClockCache(NodeShare.FILTERS::allowedBytes);
 
     static {
         MemoryPool.OF_PROCESS.count(() -> PAGES.keptBytes() + FILTERS.keptBytes());

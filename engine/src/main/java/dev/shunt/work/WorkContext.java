@@ -5,6 +5,7 @@ import dev.shunt.value.Supervision;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -13,6 +14,7 @@ import java.util.function.Supplier;
  * above it, so their limits may add up to more than the pool, but their use cannot. Safe from any thread.
  */
 public final class WorkContext implements AutoCloseable {
+    private final WorkContext root;
     private final WorkContext parent;
     private final String name;
     private final long mostBytes;
@@ -31,9 +33,14 @@ public final class WorkContext implements AutoCloseable {
     /** Null unless the tree is that of a query. */
     private LongConsumer lender;
 
+    /** What the whole tree may hold before work that can spill must do so. */
+    private LongSupplier spillsAbove;
+
     private WorkContext(WorkContext parent, String name, long mostBytes, Sizes sizes, WorkMonitor monitor) {
         this.monitor = monitor;
         this.lender = parent == null ? null : parent.lender;
+        this.spillsAbove = parent == null ? () -> Long.MAX_VALUE : parent.spillsAbove;
+        this.root = parent == null ? this : parent.root;
         this.parent = parent;
         this.name = name;
         this.mostBytes = mostBytes;
@@ -43,6 +50,13 @@ public final class WorkContext implements AutoCloseable {
 
     public static WorkContext ofNode(long bytes, Sizes sizes) {
         return new WorkContext(null, "the node", bytes, sizes, WorkMonitor.NONE);
+    }
+
+    /** The same, but {@link Reservation#tryResize} grows nothing beyond a figure that may change. No work fails for that. */
+    public static WorkContext ofNode(long bytes, Sizes sizes, LongSupplier spillsAbove) {
+        WorkContext node = ofNode(bytes, sizes);
+        node.spillsAbove = spillsAbove;
+        return node;
     }
 
     /**
@@ -219,7 +233,8 @@ public final class WorkContext implements AutoCloseable {
 
         /** For work that can spill or evict instead. */
         public boolean tryResize(long size) {
-            boolean fits = take(size - held) == null;
+            boolean fits = (size <= held || root.bytes() + size - held <= spillsAbove.getAsLong())
+                    && take(size - held) == null;
             held = fits ? size : held;
             return fits;
         }

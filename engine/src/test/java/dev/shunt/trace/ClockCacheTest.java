@@ -3,6 +3,7 @@ package dev.shunt.trace;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.List;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +26,20 @@ class ClockCacheTest {
 
         assertThat(survivors(later)).isEqualTo(60);
         assertThat(survivors(earlier)).isLessThanOrEqualTo(40);
+    }
+
+    @Test
+    void givesUpWhatItIsNoLongerAllowed() {
+        var allowed = new AtomicLong(100 * BYTES);
+        var shrinking = new ClockCache(allowed::get);
+        List<ClockCache.Slot<byte[]>> slots = slots(100);
+        slots.forEach(slot -> shrinking.offer(slot, new byte[BYTES], BYTES));
+        assertThat(shrinking.keptBytes()).isEqualTo(100 * BYTES);
+
+        allowed.set(25 * BYTES);
+        shrinking.offer(new ClockCache.Slot<>(), new byte[BYTES], BYTES);
+
+        assertThat(survivors(slots)).isEqualTo(25);
     }
 
     @Test

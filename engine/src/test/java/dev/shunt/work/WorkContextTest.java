@@ -32,6 +32,18 @@ class WorkContextTest {
     }
 
     @Test
+    void onlyWorkThatCanSpillIsRefusedWhenTheNodeIsShortOfMemory() {
+        WorkContext work = WorkContext.ofNode(100, Sizes.STANDARD, () -> 25).child("an epoch", 80);
+        WorkContext.Reservation buffer = work.newReservation();
+
+        assertThat(buffer.tryResize(25)).isTrue();
+        assertThat(buffer.tryResize(26)).isFalse();
+        work.newReservation().resize(50);
+        assertThat(buffer.tryResize(10)).as("shrinking").isTrue();
+        assertThat(work.bytes()).isEqualTo(60);
+    }
+
+    @Test
     void closingGivesBackAllBelowItOnce() {
         WorkContext store = epoch.child("a store", 80);
         WorkContext.Reservation late = store.newReservation();

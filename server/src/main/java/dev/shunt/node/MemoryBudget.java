@@ -41,6 +41,11 @@ record MemoryBudget(long heapBytes) {
         return epochBytes() * 5 / 2;
     }
 
+    /** The same, but less while the node's whole {@link dev.shunt.memory.MemoryPool} is overdrawn. */
+    static long poolBytesBeforeSpills() {
+        return NodeShare.EPOCH.allowedBytes() * 5 / 2;
+    }
+
     long buildBytes() {
         return NodeShare.BACKFILLS.limitBytes(heapBytes);
     }

@@ -110,12 +110,13 @@ public final class Node {
                 Units.size(memory.heapBytes()));
         long incarnation = new SecureRandom().nextLong();
         ExecutorService background = Executors.newCachedThreadPool(Urgency.PROMPT.daemons("background-"));
-        ExecutorService elastic = Executors.newCachedThreadPool(Urgency.ELASTIC.daemons("elastic-"));
+        // A person waits for its few threads, so they keep their priority, and give way only once epochs are late.
+        ExecutorService elastic = Executors.newCachedThreadPool(Urgency.BULK.daemons("elastic-"));
         Executor compute = Credits.OF_NODE.prompt(new BurstPool(cores, Urgency.BULK.daemons("shard-")));
 
         var newestShape = new AtomicReference<>(shape);
         Trail trail = FileTrail.open(folder.path());
-        WorkContext work = WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD);
+        WorkContext work = WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD, MemoryBudget::poolBytesBeforeSpills);
         var builds = new BuildResources(
                         Executors.newFixedThreadPool(cores, Urgency.ELASTIC.daemons("build-")),
                         cores,
@@ -153,7 +154,7 @@ public final class Node {
                 loadFiles,
                 gateway,
                 canaries,
-                new EngineWarmUp(replicas::warmCache));
+                new EngineWarmUp(replicas::warmCache, replicas::readInstalled));
         worker.start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));

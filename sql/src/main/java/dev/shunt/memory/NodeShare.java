@@ -2,7 +2,8 @@ package dev.shunt.memory;
 
 /**
  * What a node keeps for the ledger, its shards and its peers. A committed write has to be computed, so none of this is refused for a
- * client's sake: each part enforces its own limit, and the {@link MemoryPool} lends clients less by what it holds.
+ * client's sake, and the {@link MemoryPool} lends clients less by what it holds. The limits are for a share that is alone. Those that can
+ * evict, spill or wait keep to {@link #allowedBytes}, and so shrink when the pool is overdrawn.
  */
 public enum NodeShare {
     /** Runs that no checkpoint has written yet, and those that only snapshots still have. */
@@ -40,6 +41,11 @@ public enum NodeShare {
     /** In this process. */
     public long limitBytes() {
         return limitBytes(Runtime.getRuntime().maxMemory());
+    }
+
+    /** In this process, and for now. */
+    public long allowedBytes() {
+        return MemoryPool.OF_PROCESS.allowedBytes(this);
     }
 
     public long limitBytes(long heapBytes) {

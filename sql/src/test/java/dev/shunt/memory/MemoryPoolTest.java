@@ -42,6 +42,20 @@ class MemoryPoolTest {
     }
 
     @Test
+    void theNodesOwnSharesShrinkWhileThePoolIsOverdrawn() {
+        var own = new AtomicLong(pool.capacityBytes() - STEP);
+        pool.count(own::get);
+        long limit = NodeShare.FILTERS.limitBytes(SMALLEST_HEAP);
+        assertThat(pool.allowedBytes(NodeShare.FILTERS)).isEqualTo(limit);
+
+        assertThat(pool.quota(ClientShare.QUERIES).tryTake(2 * STEP)).isTrue();
+        assertThat(pool.allowedBytes(NodeShare.FILTERS)).isEqualTo(limit / 4);
+
+        own.addAndGet(-STEP);
+        assertThat(pool.allowedBytes(NodeShare.FILTERS)).isEqualTo(limit);
+    }
+
+    @Test
     void aQueryOrAMessageAloneGetsItsWholeShare() {
         for (ClientShare share : List.of(ClientShare.QUERIES, ClientShare.LARGE_MESSAGES)) {
             Quota quota = pool.quota(share);

@@ -14,7 +14,8 @@ import java.util.Map;
 
 /** Has each process that has yet to run the engine warm up while its replicas catch up. See journal/planned-handovers.md. */
 final class ColdNodes {
-    private static final Duration PATIENCE = Duration.ofSeconds(10);
+    /** A little more than a node practises for. */
+    private static final Duration PATIENCE = Duration.ofSeconds(20);
 
     private record Asked(long incarnation, Duration at) {}
 

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.migration;
 import dev.shunt.admin.RestoreTable;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.engine.guard.ThreadMeter;
+import dev.shunt.memory.MemoryPool;
 import dev.shunt.memory.NodeShare;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
@@ -22,6 +23,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
@@ -31,6 +33,12 @@ import java.util.stream.Stream;
 record PlanningAllowance(long bytes, ThreadMeter meter) {
     static final PlanningAllowance OF_THIS_PROCESS =
             new PlanningAllowance(NodeShare.PLANNING.limitBytes(), ThreadMeter.ofThisProcess());
+
+    private static final AtomicLong KEPT_BY_ALL = new AtomicLong();
+
+    static {
+        MemoryPool.OF_PROCESS.count(KEPT_BY_ALL::get);
+    }
 
     /** For its syntax tree and its bound form. */
     private static final long BYTES_PER_TOKEN = 100;
@@ -72,18 +80,24 @@ record PlanningAllowance(long bytes, ThreadMeter meter) {
         boolean restores = Stream.concat(edited.stream(), live.catalog().tables().keySet().stream())
                 .anyMatch(RestoreTable.MARKER::mayBeNamed);
         long most = restores ? bytes + BYTES_FOR_THE_TABLES_OF_A_RESTORE : bytes;
-        return PlanningLimit.call(
-                keptBytes -> {
-                    Credits.OF_NODE.giveWay();
-                    if (keptBytes > most) {
-                        throw refusal("%d MB of the coordinator's memory".formatted(bytes >> 20));
-                    }
-                    if (meter.processorNanos() > deadline) {
-                        throw refusal("%d s".formatted(time.toSeconds()));
-                    }
-                },
-                name -> !restores && edited.contains(name),
-                planning);
+        var counted = new AtomicLong();
+        try {
+            return PlanningLimit.call(
+                    keptBytes -> {
+                        KEPT_BY_ALL.addAndGet(keptBytes - counted.getAndSet(keptBytes));
+                        Credits.OF_NODE.giveWay();
+                        if (keptBytes > most) {
+                            throw refusal("%d MB of the coordinator's memory".formatted(bytes >> 20));
+                        }
+                        if (meter.processorNanos() > deadline) {
+                            throw refusal("%d s".formatted(time.toSeconds()));
+                        }
+                    },
+                    name -> !restores && edited.contains(name),
+                    planning);
+        } finally {
+            KEPT_BY_ALL.addAndGet(-counted.get());
+        }
     }
 
     /** Throws a {@link Refusal} if these texts are too large even to be parsed, unless the live graph is as large. */

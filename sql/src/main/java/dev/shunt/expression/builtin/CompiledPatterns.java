@@ -11,7 +11,7 @@ import java.util.Deque;
  * counts that. The oldest give up their programs, and compile them again if they are still used.
  */
 final class CompiledPatterns {
-    static final CompiledPatterns OF_THIS_HEAP = new CompiledPatterns(NodeShare.PATTERNS.limitBytes());
+    static final CompiledPatterns OF_THIS_HEAP = new CompiledPatterns();
 
     static {
         MemoryPool.OF_PROCESS.count(() -> OF_THIS_HEAP.bytes);
@@ -24,17 +24,15 @@ final class CompiledPatterns {
 
     private record Entry(WeakReference<RegularExpression> owner, long bytes) {}
 
-    private final long mostBytes;
     private final Deque<Entry> entries = new ArrayDeque<>();
     private volatile long bytes;
 
-    private CompiledPatterns(long mostBytes) {
-        this.mostBytes = mostBytes;
-    }
+    private CompiledPatterns() {}
 
     synchronized void add(RegularExpression owner, long items) {
         var entry = new Entry(new WeakReference<>(owner), BYTES_PER_PATTERN + BYTES_PER_ITEM * items);
         bytes += entry.bytes;
+        long mostBytes = NodeShare.PATTERNS.allowedBytes();
         while (bytes > mostBytes && !entries.isEmpty()) {
             Entry oldest = entries.removeFirst();
             bytes -= oldest.bytes;
