@@ -157,6 +157,8 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A view waits for the copy of a table that it comes to read](views-wait-for-copies.md)
 - [A source fills a new column before the swap](filling-a-sources-column.md)
 - [What made writers wait during a change](writers-first.md)
+- [Credits for a node's cores](credits.md)
+- [Electing at once when the coordinator's process has ended](early-elections.md)
 - [When to acknowledge a write](lag-window.md)
 - [Debezium's heartbeat reads the catalog](debezium-reads-the-catalog.md)
 
