@@ -10,7 +10,6 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
-import dev.shunt.dataflow.WindowCalls;
 import dev.shunt.estimate.sample.GroupSample;
 import dev.shunt.estimate.sample.JoinSample;
 import dev.shunt.estimate.sample.KeyCounts;
@@ -18,11 +17,9 @@ import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.LookupSample;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.estimate.sample.SampledRows;
+import dev.shunt.estimate.sample.StandInResults;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Home;
-import dev.shunt.expression.builtin.SqlArrays;
-import dev.shunt.value.ArrayValue;
-import dev.shunt.value.Type;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,6 +27,7 @@ import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** Samples of what each store and source will hold once the fills have finished. */
@@ -163,8 +161,7 @@ final class ExpectedContents {
         if (!(scope.store(id) instanceof Store.Ranking ranking)) {
             return Steps.READ;
         }
-        long concatenations = ranking.window().stream()
-                .flatMap(window -> window.calls().stream())
+        long concatenations = ranking.calls().stream()
                 .filter(call -> call.kind() == WindowCall.Kind.CONCATENATE)
                 .filter(call ->
                         !call.frame().start().isBounded() || !call.frame().end().isBounded())
@@ -186,8 +183,7 @@ final class ExpectedContents {
     /** How many rows have one row in a frame, or before them in their rank, on average. */
     double rowsAffectedByOne(Store.Ranking ranking) {
         double partition = rowsOfAPartition(ranking);
-        return ranking.window().stream()
-                .flatMap(window -> window.calls().stream())
+        return ranking.calls().stream()
                 .mapToDouble(call -> call.kind().isForFirstRow() || isOneRow(call.frame())
                         ? 2
                         : Math.min(
@@ -344,26 +340,11 @@ final class ExpectedContents {
 
     private static Sample ranked(Store.Ranking ranking, Sample rows, double partitions) {
         double shown = Math.min(1, partitions * ranking.limit().orElse(Long.MAX_VALUE) / Math.max(1, rows.size()));
+        UnaryOperator<Object[]> withResults = StandInResults.of(ranking);
         return new Sample(rows.rows().stream()
-                        .map(row -> {
-                            Object[] values = Arrays.copyOf(row.values(), row.values().length + 1);
-                            values[values.length - 1] = ranking.window()
-                                    .map(window -> resultsAlone(window, row.values()))
-                                    .orElse(1L);
-                            return new Sample.Row(values, row.weight(), row.run());
-                        })
+                        .map(row -> new Sample.Row(withResults.apply(row.values()), row.weight(), row.run()))
                         .toList())
                 .scaled(shown);
-    }
-
-    /** What the calls would give if each frame were the row alone, which has the size and the spread of the real results. */
-    private static Object resultsAlone(WindowCalls window, Object[] row) {
-        return ArrayValue.of(window.calls().stream().map(call -> {
-            Object argument = call.argument() instanceof Expression.Column column
-                    ? row[column.index()]
-                    : ((Expression.Constant) call.argument()).value();
-            return call.type().equals(Type.RECORD) ? SqlArrays.single(argument) : argument;
-        }));
     }
 
     /** A group has at most as many values as rows. */

@@ -1,6 +1,5 @@
 package dev.shunt.estimate;
 
-import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
@@ -43,7 +42,7 @@ final class ExpressionCosts {
             timeScan(Scan.of(input), rows, passes);
         }
         double sorting = store instanceof Store.Ranking ranking
-                ? inAll(contents.givenBy(input), Expression.TRUE, SortKey.values(ranking.order()), passes)
+                ? inAll(contents.givenBy(input), Expression.TRUE, ranking.appendedSortValues(), passes)
                 : 0;
         return stepsPerRow.get(input) + sorting / Math.max(1, rows.size());
     }

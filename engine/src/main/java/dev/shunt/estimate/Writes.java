@@ -1,6 +1,5 @@
 package dev.shunt.estimate;
 
-import dev.shunt.algebra.SortKey;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
@@ -59,7 +58,7 @@ record Writes(
                     input,
                     IntStream.range(0, input.flow().columns().size()).boxed().toList()));
             if (store instanceof Store.Ranking ranking) {
-                columns.addAll(SortKey.values(ranking.order()));
+                columns.addAll(ranking.appendedSortValues());
             }
             return new Writes(
                     rows,

@@ -30,6 +30,7 @@ public final class ShardQuery {
     private final Optional<ShardWork> work;
     private final Optional<ScanOrder> keys;
     private final Optional<PositionRange> range;
+    private final Optional<PositionRange> partOfPartition;
     private final Optional<Referrals> referrals;
 
     public ShardQuery(
@@ -47,13 +48,17 @@ public final class ShardQuery {
         reader = new FlowReader(compiled, flow, ShardQuery::meter, scanned, rowsBeforeBatches);
         keys = ScanOrder.of(flow, stores);
         range = keys.map(order -> order.range(keyPrefix));
+        partOfPartition = ScanOrder.partOfPartition(flow, keyPrefix, stores);
         referrals = keys.isEmpty() && keyPrefix.isEmpty() ? Referrals.of(flow, stores) : Optional.empty();
     }
 
     public RowCursor open(ShardId shard, StateReader state) {
         StoreRows stored = compiled.rowsOn(shard, state);
-        RowCursor rows =
-                range.isPresent() ? inOrder(stored, range.get()) : reader.withinAny(stored, prefixesOn(shard, state));
+        RowCursor rows = range.isPresent()
+                ? inOrder(stored, range.get())
+                : partOfPartition
+                        .map(part -> reader.read(stored, part))
+                        .orElseGet(() -> reader.withinAny(stored, prefixesOn(shard, state)));
         // A kept plan may count on an order which these values do not give: only a range is read in the order of its
         // keys.
         return work.map(asked -> OperatorBuilder.partial(

@@ -14,6 +14,7 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Home;
+import dev.shunt.operator.ranking.PlainStack;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
@@ -282,6 +283,10 @@ final class Oracle {
                 .sorted(order.thenComparing(Oracle::bytes, Arrays::compareUnsigned))
                 .collect(Collectors.groupingBy(row -> canonical(row.subList(0, ranking.keyWidth()))))
                 .values()) {
+            if (ranking.stack().isPresent()) {
+                rows.addAll(PlainStack.evaluate(ranking, partition));
+                continue;
+            }
             if (ranking.window().isPresent()) {
                 rows.addAll(withResults(ranking, partition));
                 continue;

@@ -123,7 +123,7 @@ class LiveLayoutTest {
     void aWindowOverRenumberedRunsIsBuiltAnew(int firstNumber) {
         String views = """
                 CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE kind IN (%s)) OVER (PARTITION BY member ORDER BY id) AS run FROM loans;
-                CREATE VIEW v AS SELECT id, lag(book) OVER (PARTITION BY member, run ORDER BY id) AS earlier FROM runs;
+                CREATE VIEW v AS SELECT id, lag(book) OVER (PARTITION BY member, run ORDER BY id DESC) AS later FROM runs;
                 """;
 
         Plan plan = next(first(views.formatted("'late'"), firstNumber), views.formatted("'late', 'lost'"));

@@ -69,16 +69,21 @@ public record Dataflow(List<Store> stores) {
         return stores.stream().collect(Collectors.toMap(Store::id, store -> store));
     }
 
-    /** Whether each of the other's stores and accumulators is kept here too, so that its flows can be read from these. */
+    /** Whether each of the other's stores, accumulators and stacked calls is kept here too, so that its flows can be read from these. */
     public boolean includes(Dataflow other) {
         Map<StoreId, Store> own = storesById();
         return other.stores.stream()
                 .allMatch(store -> own.containsKey(store.id())
-                        && accumulatorsOf(own.get(store.id())).containsAll(accumulatorsOf(store)));
+                        && partsOf(own.get(store.id())).containsAll(partsOf(store)));
     }
 
-    private static List<Accumulator> accumulatorsOf(Store store) {
-        return store instanceof Store.Groups groups ? groups.accumulators() : List.of();
+    private static List<?> partsOf(Store store) {
+        return switch (store) {
+            case Store.Groups groups -> groups.accumulators();
+            case Store.Ranking ranking ->
+                ranking.stack().orElse(WindowStack.EMPTY).calls();
+            case Store _ -> List.of();
+        };
     }
 
     /** How many of its stores start as copies of others. */

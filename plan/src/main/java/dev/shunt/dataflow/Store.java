@@ -4,6 +4,7 @@ import dev.shunt.algebra.Field;
 import dev.shunt.algebra.IndexOrder;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.Since;
@@ -61,16 +62,7 @@ public sealed interface Store {
                         index.order,
                         List.of(),
                         Optional.empty());
-            case Ranking ranking ->
-                new Ranking(
-                        id,
-                        ranking.keyWidth,
-                        ranking.kind,
-                        ranking.window,
-                        ranking.order,
-                        ranking.limit,
-                        List.of(),
-                        Optional.empty());
+            case Ranking ranking -> ranking.with(id, List.of(), Optional.empty());
             case Check _ -> new Check(id, List.of(), Optional.empty());
             case Output output -> output.with(id, List.of());
         };
@@ -162,6 +154,8 @@ public sealed interface Store {
      * beyond {@code limit} are kept but not shown. ROW_NUMBER breaks ties by the rows' bytes, so that it is repeatable.
      *
      * @param window if present, a record of these calls' results takes the place of the rank, and there is no limit
+     * @param stack if present, its calls' results take the place of the rank, and there is no window and no limit
+     * @param sortsInPlace present if each key of the order is a fed column, and is stored only as that. Otherwise it is stored once more
      */
     record Ranking(
             StoreId id,
@@ -171,8 +165,23 @@ public sealed interface Store {
             List<SortKey> order,
             OptionalLong limit,
             List<StoreInput> inputs,
-            Optional<StoreId> forkOf)
+            Optional<StoreId> forkOf,
+            @Since(6) Optional<WindowStack> stack,
+            @Since(6) Optional<Boolean> sortsInPlace)
             implements Derived {
+        /** One that stores the keys of its order apart. */
+        public Ranking(
+                StoreId id,
+                int keyWidth,
+                RankKind kind,
+                Optional<WindowCalls> window,
+                List<SortKey> order,
+                OptionalLong limit,
+                List<StoreInput> inputs,
+                Optional<StoreId> forkOf) {
+            this(id, keyWidth, kind, window, order, limit, inputs, forkOf, Optional.empty(), Optional.empty());
+        }
+
         /** One without a window. */
         public Ranking(
                 StoreId id,
@@ -183,6 +192,49 @@ public sealed interface Store {
                 List<StoreInput> inputs,
                 Optional<StoreId> forkOf) {
             this(id, keyWidth, kind, Optional.empty(), order, limit, inputs, forkOf);
+        }
+
+        public Ranking with(StoreId otherId, List<StoreInput> otherInputs, Optional<StoreId> origin) {
+            return new Ranking(otherId, keyWidth, kind, window, order, limit, otherInputs, origin, stack, sortsInPlace);
+        }
+
+        public Ranking withLimit(OptionalLong other) {
+            return new Ranking(id, keyWidth, kind, window, order, other, inputs, forkOf, stack, sortsInPlace);
+        }
+
+        public Ranking withStack(WindowStack other) {
+            return new Ranking(
+                    id, keyWidth, kind, window, order, limit, inputs, forkOf, Optional.of(other), sortsInPlace);
+        }
+
+        public Ranking sortingInPlace() {
+            return new Ranking(id, keyWidth, kind, window, order, limit, inputs, forkOf, stack, Optional.of(true));
+        }
+
+        /** The values that follow a fed row where it is stored. */
+        public List<Expression> appendedSortValues() {
+            return sortsInPlace.isPresent() ? List.of() : SortKey.values(order);
+        }
+
+        /** Its window's or its stack's. */
+        public List<WindowCall> calls() {
+            return stack.map(own ->
+                            own.calls().stream().map(WindowStack.Call::function).toList())
+                    .or(() -> window.map(WindowCalls::calls))
+                    .orElse(List.of());
+        }
+
+        /** The call of its stack that gives a column. */
+        public Optional<WindowStack.Call> callAt(int column) {
+            return stack.stream()
+                    .flatMap(own -> own.calls().stream())
+                    .filter(call -> call.column() == column)
+                    .findFirst();
+        }
+
+        /** That of its rows, which have the results after the fed columns. */
+        public int width(int fedWidth) {
+            return stack.map(own -> own.width(fedWidth)).orElse(fedWidth + 1);
         }
 
         @Override

@@ -49,8 +49,9 @@ final class ZoneDifference {
                 return expression;
             });
         }
-        if (store instanceof Store.Ranking ranking && ranking.window().isPresent()) {
-            var calls = ranking.window().get().calls();
+        if (store instanceof Store.Ranking ranking) {
+            var calls = ranking.calls();
+            ranking.stack().ifPresent(stack -> stack.calls().forEach(call -> expressions.addAll(call.within())));
             if (calls.stream()
                     .anyMatch(call -> call.frame() != null && isIn(call.frame().zone()))) {
                 return true;

@@ -67,6 +67,7 @@ final class Planning {
     private final Precautions precautions;
     private final long retainMillis;
     private final boolean designsAll;
+    private final int featureLevel;
     private int nextNumber;
 
     /** The {@code stopping} views are to be frozen, so their old state is neither patched nor retained. */
@@ -81,6 +82,7 @@ final class Planning {
             Set<String> stopping,
             int firstFreeNumber) {
         this.stopping = stopping;
+        this.featureLevel = normalizer.featureLevel();
         this.precautions = precautions;
         this.live = live;
         this.designsAll = options.fullRefresh() || !stopping.isEmpty() || !precautions.equals(Precautions.NONE);
@@ -181,7 +183,8 @@ final class Planning {
                         views.stream().map(view -> view.block().rows()).toList(),
                         Optional.ofNullable(base.tables().get(ClockTables.TICKS))
                                 .map(ticks -> ticks.store().id()),
-                        !precautions.onlyIndexes()));
+                        !precautions.onlyIndexes(),
+                        featureLevel));
         while (true) {
             Map<String, Reading> readings = design(blueprint, state, reach, reached);
             Optional<Blueprint> next = blueprint.nextAttempt();

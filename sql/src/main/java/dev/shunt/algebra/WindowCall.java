@@ -45,6 +45,10 @@ public record WindowCall(Kind kind, Expression argument, Frame frame, Object par
         return new WindowCall(kind, other, frame, parameter, type);
     }
 
+    public boolean isRunningTotal() {
+        return kind == Kind.SUM && frame.start().isBounded() != frame.end().isBounded();
+    }
+
     /** Whether its results may differ with the sequence of rows that the window's order ties. */
     public boolean dependsOnTies() {
         return switch (kind) {

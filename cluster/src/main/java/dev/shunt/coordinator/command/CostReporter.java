@@ -92,7 +92,7 @@ record CostReporter(LeaderTerm term) {
                         : "groups";
             case Store.Index index when index.order().isPresent() -> "index";
             case Store.Index index -> index.mostListed().isPresent() ? "join referrers" : "join rows";
-            case Store.Ranking ranking -> ranking.window().isPresent() ? "window" : "ranking";
+            case Store.Ranking ranking -> ranking.calls().isEmpty() ? "ranking" : "window";
             case Store.Check _ -> "check";
             case Store.Output _ -> "changelog";
         };

@@ -12,6 +12,7 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,12 +39,17 @@ public record Sample(List<Row> rows, double size) {
 
     /** A row that was drawn before its store gained columns gets values for those. */
     public static Sample of(Store store, Store drawnFrom, List<SampledRows> runs) {
+        UnaryOperator<Object[]> reshaping = drawnFrom instanceof Store.Ranking old
+                        && store instanceof Store.Ranking next
+                        && next.stack().isPresent()
+                ? StandInResults.beyond(old.stack().orElseThrow(), next.stack().get())
+                : row -> reshaped(row, drawnFrom, store);
         var rows = new ArrayList<Row>();
         for (SampledRows run : runs) {
             int first = rows.size();
             for (byte[] row : run.encoded()) {
                 rows.add(new Row(
-                        reshaped(RowCodec.decode(row), drawnFrom, store),
+                        reshaping.apply(RowCodec.decode(row)),
                         run.weight(),
                         run.weight() == 1 || run.encoded().size() > Sampler.NEIGHBOURS ? rows.size() : first));
             }

@@ -76,7 +76,8 @@ final class Sampler {
                     case Store.Ranking ranking ->
                         trace == null
                                 ? 0
-                                : trace.shape().width() - ranking.order().size() + 1;
+                                : ranking.width(trace.shape().width()
+                                        - ranking.appendedSortValues().size());
                     case Store.Index _ -> trace == null ? 0 : trace.shape().width();
                     case Store.Check _ -> 1;
                     case Store.Output output -> output.fields().size();

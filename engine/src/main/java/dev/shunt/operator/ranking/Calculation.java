@@ -1,7 +1,8 @@
 package dev.shunt.operator.ranking;
 
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.PositionRange;
 import dev.shunt.work.WorkContext;
-import java.util.BitSet;
 
 /**
  * What a store adds to each row: a rank, or a window's results.
@@ -9,7 +10,7 @@ import java.util.BitSet;
  * <p>A <em>summary</em> says all that distant rows need to know of some consecutive rows, such as their number or their sum. It is a row
  * of values, so that it can be stored.
  */
-sealed interface Calculation permits RankFunction, WindowFunctions {
+sealed interface Calculation extends PartitionFunction permits RankFunction, WindowFunctions {
     /**
      * What lies around a slice that is only a part of its partition.
      *
@@ -21,8 +22,20 @@ sealed interface Calculation permits RankFunction, WindowFunctions {
     /** Those of whole partitions. */
     Surroundings nothingAround();
 
-    /** Adds the columns that it reads, of a part that has so many. */
-    void addColumns(int width, BitSet columns);
+    @Override
+    default int pagesComputedWhole() {
+        return 2;
+    }
+
+    @Override
+    default Results ofWhole(PartitionSlice slice, RankingPass pass, WorkContext.Reservation memory) {
+        return evaluate(slice, nothingAround(), nothingAround(), pass, memory);
+    }
+
+    @Override
+    default BatchCursor ofPaged(RankingPass pass, PageIndex index, PositionRange range) {
+        return new PagedPartition(this, pass, index, range);
+    }
 
     /** There is a row of positive weight among them. */
     Object[] summarize(PartitionSlice slice, long[] weights, int from, int until);

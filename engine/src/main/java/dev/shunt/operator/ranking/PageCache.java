@@ -2,7 +2,6 @@ package dev.shunt.operator.ranking;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
-import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.ArrayValue;
 import java.util.ArrayDeque;
@@ -255,7 +254,7 @@ final class PageCache {
             long rowSize = 1 + bytes / slice.size() / BYTES_OF_A_WIDE_ROW;
             for (int from = 0, until; from < slice.size(); from = until) {
                 if (pieces.getLast().size >= wantedSize()) {
-                    pieces.add(new RowPage(boundBefore(slice.rows(), from)));
+                    pieces.add(new RowPage(pass.boundBefore(slice.rows(), from, earlierRows)));
                 }
                 RowPage piece = pieces.getLast();
                 until = (int) Math.min(slice.size(), from + Math.ceilDiv(wantedSize() - piece.size, rowSize));
@@ -269,16 +268,6 @@ final class PageCache {
             if (revisedBytes <= MOST_BYTES_KEPT) {
                 read.add(slice);
             }
-        }
-
-        /** The values that order the row, if the row before has others. A whole position may be very long. */
-        private byte[] boundBefore(WeightedBatch rows, int row) {
-            RowOrder order = pass.shape().order();
-            int ordering = order.parts().size() - 1 - pass.resultColumn();
-            boolean tied = row > 0
-                    ? order.compare(ordering, rows, row - 1, rows, row) == 0
-                    : order.compare(ordering, earlierRows, earlierRows.size() - 1, rows, row) == 0;
-            return pass.leadingParts(tied ? order.parts().size() : ordering, rows, row);
         }
 
         private Object[] summarize(PartitionSlice slice, long[] weights, int from, int until) {

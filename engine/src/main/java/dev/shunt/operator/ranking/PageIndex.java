@@ -23,6 +23,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * The trace of all large partitions' pages, and what one update writes to it. A row is the partition's key, the rest of the page's start
@@ -35,6 +36,7 @@ final class PageIndex {
         static final Stretch NONE = new Stretch(null, WeightedBatch.EMPTY);
     }
 
+    private final StoredPages pages;
     private final Trace stored;
     private final int keyWidth;
     private final WorkContext work;
@@ -47,8 +49,9 @@ final class PageIndex {
     private Stretch recent = Stretch.NONE;
     private Stretch ending = Stretch.NONE;
 
-    PageIndex(Trace stored, WorkContext work) {
-        this.stored = stored;
+    PageIndex(StoredPages pages, WorkContext work) {
+        this.pages = pages;
+        stored = pages.trace();
         this.work = work;
         keyWidth = stored.shape().partitionWidth();
         columns.set(keyWidth, keyWidth + 2);
@@ -57,6 +60,20 @@ final class PageIndex {
     static Trace empty(int keyWidth) {
         RowOrder order = RowOrder.byKey(keyWidth).then(new RowOrder.Key(keyWidth, true, false));
         return Trace.empty(new BatchShape(order, keyWidth + 2, keyWidth, new Combine.KeepLatest(), keyWidth));
+    }
+
+    List<String> folds() {
+        return pages.folds();
+    }
+
+    /** For a read, the pages of a partition with all that some calls need. {@code complete} writes them, unless an earlier read has. */
+    PageIndex completed(byte[] partition, List<StackedCall> calls, Consumer<PageIndex> complete) {
+        Trace made = pages.completed(partition, calls, () -> {
+            var blank = new PageIndex(new StoredPages(Trace.empty(stored.shape()), folds()), work);
+            complete.accept(blank);
+            return blank.after().trace();
+        });
+        return new PageIndex(new StoredPages(made, folds()), work);
     }
 
     /** Sets the flag of each key that has pages. */
@@ -166,9 +183,9 @@ final class PageIndex {
         written.add(row);
     }
 
-    Trace after() {
+    StoredPages after() {
         if (written.isEmpty()) {
-            return stored;
+            return pages;
         }
         var vectors = new Vector[keyWidth + 2];
         Arrays.setAll(
@@ -177,6 +194,6 @@ final class PageIndex {
         long[] weights = written.stream()
                 .mapToLong(row -> row[keyWidth + 1] == null ? -1 : 1)
                 .toArray();
-        return stored.insert(new WeightedBatch(vectors, weights, weights.length), work);
+        return new StoredPages(stored.insert(new WeightedBatch(vectors, weights, weights.length), work), folds());
     }
 }

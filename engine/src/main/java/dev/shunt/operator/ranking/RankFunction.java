@@ -1,6 +1,7 @@
 package dev.shunt.operator.ranking;
 
 import dev.shunt.algebra.RankKind;
+import dev.shunt.batch.RowOrder;
 import dev.shunt.dataflow.Store;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.LongForm;
@@ -8,6 +9,7 @@ import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import java.util.BitSet;
 import java.util.HexFormat;
+import java.util.List;
 
 /** ROW_NUMBER, RANK or DENSE_RANK. Rows that the order ties are <em>peers</em>. */
 final class RankFunction implements Calculation {
@@ -49,9 +51,9 @@ final class RankFunction implements Calculation {
     }
 
     @Override
-    public void addColumns(int width, BitSet columns) {
+    public void addColumns(RowOrder order, BitSet given, BitSet columns) {
         if (kind != RankKind.ROW_NUMBER) {
-            columns.set(width - orderWidth, width);
+            columns.or(order.columns(peerParts));
         }
     }
 
@@ -87,9 +89,9 @@ final class RankFunction implements Calculation {
 
     private Object peersOf(PartitionSlice slice, int row) {
         var values = new Object[orderWidth];
-        int firstColumn = slice.rows().columns().length - orderWidth;
+        List<RowOrder.Part> keys = slice.order().parts().subList(peerParts - orderWidth, peerParts);
         for (int key = 0; key < orderWidth; key++) {
-            values[key] = slice.rows().get(firstColumn + key, row);
+            values[key] = slice.rows().get(keys.get(key).column(), row);
         }
         return HexFormat.of().formatHex(KeyCodec.encode(values));
     }
@@ -224,7 +226,7 @@ final class RankFunction implements Calculation {
         }
 
         @Override
-        Vector values(int[] rows, long[] updates, long[] weights, int count) {
+        Vector values(int column, int[] rows, long[] updates, long[] weights, int count) {
             var ranks = new long[count];
             for (int index = 0; index < count; index++) {
                 int row = rows[index];

@@ -19,7 +19,7 @@ import java.util.function.Supplier;
 
 /** The rows of a ranking or a window, as they are read. Under a limit, or a call that reads whole partitions, a range that
  * starts within a partition is taken for all of that. */
-record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements StoreRows {
+record RankedRows(RankingOperator operator, Trace rows, StoredPages pages) implements StoreRows {
     @Override
     public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
         RankingPass pass = operator.pass(RankingPass.Goal.READ, Trace.empty(rows.shape()), rows, columns, work);
@@ -65,11 +65,8 @@ record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements 
             return BatchCursor.NONE;
         }
         byte[] start = Arrays.compareUnsigned(partition, range.start()) > 0 ? partition : range.start();
-        return new PagedPartition(
-                operator.calculation(),
-                pass,
-                new PageIndex(pages, pass.work()),
-                new PositionRange(partition, start, range.end()));
+        return operator.calculation()
+                .ofPaged(pass, new PageIndex(pages, pass.work()), new PositionRange(partition, start, range.end()));
     }
 
     @Override
@@ -101,8 +98,8 @@ record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements 
     }
 
     private static final class Reading extends PartitionStages {
-        private final Calculation calculation;
-        private final Trace pages;
+        private final PartitionFunction calculation;
+        private final StoredPages pages;
         private final WorkContext.Reservation memory;
 
         Reading(RankedRows store, RankingPass pass, BatchCursor rows, Supplier<List<PositionRange>> ranges) {
@@ -120,9 +117,9 @@ record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements 
 
         @Override
         BatchCursor ofSmall(WeightedBatch partitions) {
-            Calculation.Surroundings nothing = calculation.nothingAround();
+
             return calculation
-                    .evaluate(PartitionSlice.ofNew(pass.shape(), partitions), nothing, nothing, pass, memory)
+                    .ofWhole(PartitionSlice.ofNew(pass.shape(), partitions), pass, memory)
                     .changes(0, partitions.size());
         }
 
@@ -130,8 +127,7 @@ record RankedRows(RankingOperator operator, Trace rows, Trace pages) implements 
         BatchCursor ofLarge(byte[] partition) {
             return calculation instanceof RankFunction ranks
                     ? new RankScan(ranks, pass, partition)
-                    : new PagedPartition(
-                            calculation, pass, new PageIndex(pages, pass.work()), PositionRange.within(partition));
+                    : calculation.ofPaged(pass, new PageIndex(pages, pass.work()), PositionRange.within(partition));
         }
 
         @Override

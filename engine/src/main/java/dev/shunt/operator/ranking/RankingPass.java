@@ -17,7 +17,8 @@ import java.util.List;
  * @param addedToPartition all added rows of the one partition that it works on, if they are at hand. Otherwise null
  * @param read the columns of the traces that it needs
  * @param given the columns of the store's rows that it gives
- * @param resultColumn the last of a store's row, which follows those that were fed
+ * @param resultColumn the first of a store's row that was not fed
+ * @param width that of a store's row
  */
 record RankingPass(
         Goal goal,
@@ -27,6 +28,7 @@ record RankingPass(
         BitSet read,
         BitSet given,
         int resultColumn,
+        int width,
         WorkContext work) {
     enum Goal {
         /** The new state, and how the rows change. */
@@ -59,12 +61,12 @@ record RankingPass(
     RankingPass readingAllColumns() {
         var all = new BitSet();
         all.set(0, shape().width());
-        return new RankingPass(goal, stored, added, addedToPartition, all, given, resultColumn, work);
+        return new RankingPass(goal, stored, added, addedToPartition, all, given, resultColumn, width, work);
     }
 
     /** For one partition. These are all its added rows, with all their columns. */
     RankingPass ofPartition(WeightedBatch rows) {
-        return new RankingPass(goal, stored, added, rows, read, given, resultColumn, work);
+        return new RankingPass(goal, stored, added, rows, read, given, resultColumn, width, work);
     }
 
     BatchCursor scanAdded(List<PositionRange> ranges) {
@@ -93,7 +95,21 @@ record RankingPass(
         return leadingParts(shape().partitionWidth(), rows, row);
     }
 
-    byte[] leadingParts(int count, WeightedBatch rows, int row) {
+    /**
+     * Where a page is to start: the values that order a row, if the row before has others. A whole position may be very long.
+     *
+     * @param earlier ends with the row before the first of {@code rows}
+     */
+    byte[] boundBefore(WeightedBatch rows, int row, WeightedBatch earlier) {
+        RowOrder order = shape().order();
+        int ordering = order.parts().size() - 1 - resultColumn;
+        boolean tied = row > 0
+                ? order.compare(ordering, rows, row - 1, rows, row) == 0
+                : order.compare(ordering, earlier, earlier.size() - 1, rows, row) == 0;
+        return leadingParts(tied ? order.parts().size() : ordering, rows, row);
+    }
+
+    private byte[] leadingParts(int count, WeightedBatch rows, int row) {
         var out = new ByteWriter();
         shape().order().writeLeading(count, rows, row, out);
         return out.toByteArray();

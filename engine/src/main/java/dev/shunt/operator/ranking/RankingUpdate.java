@@ -32,8 +32,9 @@ final class RankingUpdate extends PartitionStages implements StoreOperator.Updat
         Keys keys = Keys.ofSorted(pass.shape().order(), pass.shape().partitionWidth(), added);
         var large = new boolean[keys.size()];
         if (operator.keepsPages() && pass.goal() != RankingPass.Goal.DIFFERENCE) {
-            int most =
-                    pass.goal() == RankingPass.Goal.ATTACH ? pass.work().sizes().blockRows() : 2 * pass.pageRows();
+            int most = pass.goal() == RankingPass.Goal.ATTACH
+                    ? pass.work().sizes().blockRows()
+                    : operator.calculation().pagesComputedWhole() * pass.pageRows();
             for (int key = 0; key < large.length; key++) {
                 large[key] = keys.firstRows()[key + 1] - keys.firstRows()[key] > most;
             }
@@ -51,7 +52,7 @@ final class RankingUpdate extends PartitionStages implements StoreOperator.Updat
 
     private BatchCursor ofLarge(RankingPass own, byte[] partition) {
         return operator.keepsPages()
-                ? new PagedPartition(operator.calculation(), own, index, PositionRange.within(partition))
+                ? operator.calculation().ofPaged(own, index, PositionRange.within(partition))
                 : new RankScan((RankFunction) operator.calculation(), own, partition);
     }
 

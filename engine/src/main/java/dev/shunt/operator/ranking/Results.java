@@ -37,7 +37,7 @@ abstract class Results {
     abstract long count(int row, long update, boolean isNew);
 
     /** The results for some updates: the new one where the weight is positive, and otherwise the old. */
-    abstract Vector values(int[] rows, long[] updates, long[] weights, int count);
+    abstract Vector values(int column, int[] rows, long[] updates, long[] weights, int count);
 
     final BatchCursor changes(int from, int until) {
         return new Changes(from, until);
@@ -120,13 +120,15 @@ abstract class Results {
         }
 
         private WeightedBatch batch(int[] rows, long[] updates, long[] weights, int count) {
-            var columns = new Vector[pass.resultColumn() + 1];
+            var columns = new Vector[pass.width()];
             for (int column = 0; column < pass.resultColumn(); column++) {
                 columns[column] = pass.given().get(column)
                         ? slice.rows().columns()[column].select(rows, count)
                         : null;
             }
-            columns[pass.resultColumn()] = pass.givesResults() ? values(rows, updates, weights, count) : null;
+            for (int column = pass.resultColumn(); column < columns.length; column++) {
+                columns[column] = pass.given().get(column) ? values(column, rows, updates, weights, count) : null;
+            }
             return new WeightedBatch(columns, weights, count);
         }
     }

@@ -54,6 +54,20 @@ final class RowPage {
         return page;
     }
 
+    /** One for which both moments are as this one is now. */
+    RowPage copy() {
+        var page = new RowPage(start);
+        page.end = end;
+        page.size = size;
+        page.stored = stored;
+        for (Moment moment : List.of(page.before, page.after)) {
+            moment.summary = after.summary.clone();
+            moment.prefix = after.prefix.clone();
+            moment.suffix = after.suffix.clone();
+        }
+        return page;
+    }
+
     ArrayValue encode() {
         return record(
                 HexFormat.of().formatHex(end),

@@ -3,6 +3,7 @@ package dev.shunt.operator.ranking;
 import dev.shunt.algebra.Frame;
 import dev.shunt.dataflow.Store;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import java.util.Arrays;
 
 /** The rows that a slice shows at one moment, with a <em>place</em> for each copy, and their frames. */
@@ -11,12 +12,21 @@ final class ShownRows {
     record Frames(Frame frame, int[] starts, int[] ends) {
         /** The first place that decides where the frame's bounded ends lie: the one before those and the row itself. */
         int reachStart(int place) {
-            return Math.min(place, Math.min(boundedStart(place), boundedEnd(place))) - 1;
+            return Math.min(place, nearest(place)) - 1;
         }
 
         /** The last such place. */
         int reachEnd(int place) {
-            return Math.max(place + 1, Math.max(boundedStart(place), boundedEnd(place)));
+            return Math.max(place + 1, furthest(place));
+        }
+
+        /** The later of the frame's bounded ends, or else the place itself. */
+        int furthest(int place) {
+            return Math.max(boundedStart(place), boundedEnd(place));
+        }
+
+        int nearest(int place) {
+            return Math.min(boundedStart(place), boundedEnd(place));
         }
 
         private int boundedStart(int place) {
@@ -48,6 +58,18 @@ final class ShownRows {
             }
             firstPlaces[row + 1] = place;
         }
+    }
+
+    private ShownRows(PartitionSlice slice, Store.Ranking store) {
+        this.slice = slice;
+        this.store = store;
+        firstPlaces = Vectors.ascending(slice.size() + 1);
+        rows = Vectors.newAscending(slice.size());
+    }
+
+    /** Whatever their weights. */
+    static ShownRows eachOnce(PartitionSlice slice, Store.Ranking store) {
+        return new ShownRows(slice, store);
     }
 
     /** It stops counting far beyond what any memory holds. */
@@ -118,8 +140,8 @@ final class ShownRows {
         if (rows.length == 0) {
             return found;
         }
-        Vector[] columns = slice.rows().columns();
-        Vector values = columns[columns.length - store.order().size()].select(rows, rows.length);
+        int column = slice.order().parts().get(store.keyWidth()).column();
+        Vector values = slice.rows().columns()[column].select(rows, rows.length);
         var bound = new RangeBound(frame, isEnd, store.order().getFirst(), values);
         int[] starts = slice.starts();
         for (int partition = 1; partition < starts.length; partition++) {

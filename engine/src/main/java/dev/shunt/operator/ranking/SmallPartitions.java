@@ -79,7 +79,7 @@ final class SmallPartitions extends StagedCursor {
 
     /** Pages must be kept up by an update. Otherwise a partition is read whole unless that costs more than a few pages for each change. */
     private int depthOfWhole() {
-        long forOneChange = 2L * pass.pageRows();
+        long forOneChange = (long) operator.calculation().pagesComputedWhole() * pass.pageRows();
         return (int)
                 (pass.goal() == RankingPass.Goal.DIFFERENCE
                         ? Math.max(
@@ -140,8 +140,7 @@ final class SmallPartitions extends StagedCursor {
         WeightedBatch more = end - first == large.length ? added : added.slice(addedStarts[first], addedStarts[end]);
         PartitionSlice slice = PartitionSlice.merge(pass.shape(), old, storedStarts, more, starts);
         pass.work().countSteps(slice.size());
-        Calculation.Surroundings nothing = operator.calculation().nothingAround();
-        results = operator.calculation().evaluate(slice, nothing, nothing, pass, memory);
+        results = operator.calculation().ofWhole(slice, pass, memory);
         for (int key = first; key < end; key++) {
             large[key] |= shownRows[key] >= depth && !reachesLimit(slice.starts()[key - first + 1]);
         }

@@ -5,6 +5,7 @@ import dev.shunt.algebra.WindowCall;
 import dev.shunt.algebra.window.Folds;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.WindowCalls;
@@ -95,9 +96,9 @@ final class WindowFunctions implements Calculation {
     }
 
     @Override
-    public void addColumns(int width, BitSet columns) {
+    public void addColumns(RowOrder order, BitSet given, BitSet columns) {
         if (!countsOnlyRows) {
-            columns.set(width - store.order().size(), width);
+            columns.or(order.columns(peerParts));
         }
         for (WindowCall call : calls) {
             if (call.argument() instanceof Expression.Column column) {
@@ -380,7 +381,7 @@ final class WindowFunctions implements Calculation {
         }
 
         @Override
-        Vector values(int[] rows, long[] copies, long[] weights, int count) {
+        Vector values(int column, int[] rows, long[] copies, long[] weights, int count) {
             var records = new Object[count];
             for (int index = 0; index < count; index++) {
                 records[index] = (weights[index] > 0 ? now : old).record(rows[index], copies[index]);

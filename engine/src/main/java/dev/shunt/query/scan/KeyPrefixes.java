@@ -96,8 +96,12 @@ final class KeyPrefixes {
 
     /** The key column of a store that an expression over its rows equals, if any. */
     static Optional<KeyPart> keyPartOf(Expression expression, Store store) {
+        return keyPartOf(expression, store.keyColumns());
+    }
+
+    static Optional<KeyPart> keyPartOf(Expression expression, List<Integer> keyColumns) {
         var finder = new KeyPrefixes();
-        finder.addStored(expression, store.keyColumns());
+        finder.addStored(expression, keyColumns);
         return finder.keyPartOf(expression);
     }
 

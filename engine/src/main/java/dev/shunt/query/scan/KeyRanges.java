@@ -1,6 +1,7 @@
 package dev.shunt.query.scan;
 
 import dev.shunt.algebra.IndexOrder;
+import dev.shunt.algebra.SortKey;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
@@ -8,15 +9,18 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.value.Supervision;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BinaryOperator;
 import java.util.regex.Pattern;
+import java.util.stream.IntStream;
 
 /** Finds the range of a store outside which a filter passes no row. The filter is still applied, so the range may be too wide. */
-record KeyRanges(Store store) {
+record KeyRanges(List<Integer> columns, List<IndexOrder.Direction> directions) {
     /** The first byte of a value is between these, and that of a NULL is not. */
     private static final byte[] AFTER_NULLS_FIRST = {1};
 
@@ -50,6 +54,28 @@ record KeyRanges(Store store) {
     /** A key column, compared with a value as it would be stored. */
     private record Bound(Function operator, Object value) {}
 
+    static KeyRanges byKey(Store store) {
+        return new KeyRanges(
+                store.keyColumns(),
+                IntStream.range(0, store.keyColumns().size())
+                        .mapToObj(position -> directionOf(store, position))
+                        .toList());
+    }
+
+    /** By its key, and then by its order as far as that goes by fed columns. */
+    static KeyRanges byKeyAndOrder(Store.Ranking ranking) {
+        var columns = new ArrayList<>(ranking.keyColumns());
+        var directions = new ArrayList<>(Collections.nCopies(columns.size(), IndexOrder.Direction.ASCENDING));
+        for (SortKey key : ranking.order()) {
+            if (!(key.value() instanceof Expression.Column column)) {
+                break;
+            }
+            columns.add(column.index());
+            directions.add(IndexOrder.Direction.of(key));
+        }
+        return new KeyRanges(columns, directions);
+    }
+
     static IndexOrder.Direction directionOf(Store store, int position) {
         return store.indexOrder().map(order -> order.directions().get(position)).orElse(IndexOrder.Direction.ASCENDING);
     }
@@ -58,7 +84,7 @@ record KeyRanges(Store store) {
     PositionRange of(Expression filter, List<Object> keyPrefix) {
         byte[] prefix = {};
         for (int position = 0; position < keyPrefix.size(); position++) {
-            prefix = joined(prefix, directionOf(store, position).encode(keyPrefix.get(position)));
+            prefix = joined(prefix, directions.get(position).encode(keyPrefix.get(position)));
         }
         Span span = span(Expressions.conjuncts(filter), prefix, keyPrefix.size());
         PositionRange range = PositionRange.within(prefix).from(span.start);
@@ -71,10 +97,10 @@ record KeyRanges(Store store) {
     private Span span(List<Expression> conjuncts, byte[] prefix, int position) {
         Supervision.check();
         Span span = Span.within(prefix);
-        if (position == store.keyColumns().size()) {
+        if (position == columns.size()) {
             return span;
         }
-        IndexOrder.Direction direction = directionOf(store, position);
+        IndexOrder.Direction direction = directions.get(position);
         Object equal = null;
         for (Expression conjunct : conjuncts) {
             List<Expression> choices = Expressions.disjuncts(conjunct);
@@ -117,7 +143,7 @@ record KeyRanges(Store store) {
         if (!(call.argument(mirrored ? 0 : 1) instanceof Expression.Constant constant)) {
             return Optional.empty();
         }
-        Optional<Object> stored = KeyPrefixes.keyPartOf(call.argument(mirrored ? 1 : 0), store)
+        Optional<Object> stored = KeyPrefixes.keyPartOf(call.argument(mirrored ? 1 : 0), columns)
                 .filter(part ->
                         part.position() == position && part.type().kind().hasOrderedKeys())
                 .filter(part -> KeyPrefixes.isEncodedLike(constant, part.type()))

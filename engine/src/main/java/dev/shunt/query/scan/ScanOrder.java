@@ -45,6 +45,23 @@ public final class ScanOrder {
                 .map(store -> new ScanOrder(flow, store));
     }
 
+    /**
+     * The part of one partition of a window or a ranking outside which no row passes the flow's filter. Empty if that is all of it, or if
+     * the store can only be read from a partition's start.
+     */
+    public static Optional<PositionRange> partOfPartition(
+            Flow flow, List<Object> keyPrefix, Function<StoreId, Store> stores) {
+        return flow.source() instanceof Source.Stored(StoreId id)
+                        && stores.apply(id) instanceof Store.Ranking ranking
+                        && keyPrefix.size() == ranking.keyWidth()
+                        && ranking.limit().isEmpty()
+                        && ranking.calls().stream()
+                                .noneMatch(call -> call.kind().isForFirstRow())
+                ? Optional.of(KeyRanges.byKeyAndOrder(ranking).of(flow.filter(), keyPrefix))
+                        .filter(range -> range.end().length > 0 || range.start().length > range.prefix().length)
+                : Optional.empty();
+    }
+
     public Store store() {
         return store;
     }
@@ -93,7 +110,7 @@ public final class ScanOrder {
 
     /** No row outside it passes the flow's filter. */
     public PositionRange range(List<Object> keyPrefix) {
-        return new KeyRanges(store).of(overStore(flow.filter()), keyPrefix);
+        return KeyRanges.byKey(store).of(overStore(flow.filter()), keyPrefix);
     }
 
     /** If so, a scan for the first few rows is likely to be short. */

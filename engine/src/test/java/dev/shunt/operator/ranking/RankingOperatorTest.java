@@ -14,7 +14,9 @@ import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.WindowStack;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
 import dev.shunt.operator.Sequence;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
@@ -43,6 +45,8 @@ import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -73,19 +77,76 @@ class RankingOperatorTest {
     @ParameterizedTest(name = "seed {0}")
     @MethodSource("seeds")
     void rowsAndChangesEqualAPlainEvaluation(long seed) {
+        start(seed);
+        Store.Ranking store = store();
+        follow(seed, seed % 2 == 0 ? store.sortingInPlace() : store, UnaryOperator.identity());
+    }
+
+    /** Calls come and go meanwhile, and some that went come back. */
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void stacksEqualAPlainEvaluation(long seed) {
+        start(seed);
+        WindowStack all = WindowStack.EMPTY;
+        for (int calls = pick(1, 2, 3, 5); all.calls().size() < calls; ) {
+            WindowStack.Call call = stackedCall(FED.size() + all.calls().size());
+            all = all.find(call).isPresent() ? all : all.with(call, FED.size());
+        }
+        WindowStack calls = all;
+        Store.Ranking model = store();
+        Store.Ranking store = RankingRig.stack(model.keyWidth(), model.order(), calls);
+        follow(
+                seed,
+                store,
+                live -> random.nextInt(5) > 0
+                        ? live
+                        : live.withStack(calls.giving(BitSet.valueOf(new long[] {random.nextLong()}))));
+    }
+
+    /** Every result is a number, which a later call may take or be partitioned by. */
+    private WindowStack.Call stackedCall(int width) {
+        Supplier<Expression> number = () -> new Expression.Column(
+                width == FED.size() || random.nextInt(3) == 0 ? 2 : random.nextInt(FED.size(), width), Type.NUMERIC);
+        Expression key = pick(
+                number.get(),
+                new Expression.Column(3, Type.TEXT),
+                new Expression.Call(
+                        Function.DIVIDE,
+                        List.of(
+                                new Expression.Column(1, Type.BIGINT),
+                                new Expression.Constant(pick(2L, 90L), Type.BIGINT)),
+                        Type.BIGINT));
+        return new WindowStack.Call(
+                width,
+                random.nextBoolean() ? List.of() : List.of(key),
+                1,
+                new WindowCall(
+                        pick(WindowCall.Kind.SUM, WindowCall.Kind.MAX, WindowCall.Kind.FIRST, WindowCall.Kind.LAST),
+                        random.nextInt(4) == 0 ? new Expression.Constant(BigDecimal.ONE, Type.NUMERIC) : number.get(),
+                        new Frame(pick(Frame.Unit.values()), bound(), bound(), Zone.UTC.name()),
+                        1L,
+                        Type.NUMERIC));
+    }
+
+    private void start(long seed) {
         random = new Random(new Random(seed).nextLong());
         spread = pick(3, 20, 500);
-        Store.Ranking store = store();
+    }
+
+    private void follow(long seed, Store.Ranking first, UnaryOperator<Store.Ranking> edit) {
+        Store.Ranking store = first;
         try (WorkContext work = WorkContext.ofNode(64 << 20, RandomSizes.of(seed))) {
             var rig = new RankingRig(store, FED, work);
-            List<Weighted> before = List.of();
             for (int step = 0; step <= STEPS; step++) {
+                store = edit.apply(store);
+                rig.reshape(store);
+                List<Weighted> before = evaluate(store);
                 List<Weighted> written = step == STEPS ? retract(_ -> true) : changes();
                 written.forEach(each -> fed.merge(each.row(), each.weight(), Long::sum));
                 fed.values().removeIf(weight -> weight == 0);
                 List<Weighted> after = evaluate(store);
                 Map<String, Trace> additions = rig.additions(Batches.of(written));
-                BitSet columns = columns();
+                BitSet columns = columns(store);
                 if (random.nextInt(5) == 0) {
                     rig.attach(additions);
                 } else {
@@ -119,7 +180,6 @@ class RankingOperatorTest {
                             columns);
                 }
                 assertThat(work.bytes()).as("memory that finished cursors hold").isZero();
-                before = after;
             }
             assertThat(rig.heldRows()).as("what an empty store holds").isZero();
         }
@@ -221,8 +281,9 @@ class RankingOperatorTest {
                 .toList());
     }
 
-    private BitSet columns() {
-        return BitSet.valueOf(new long[] {random.nextBoolean() ? 31 : random.nextInt(32)});
+    private BitSet columns(Store.Ranking store) {
+        int subsets = 1 << store.width(FED.size());
+        return BitSet.valueOf(new long[] {random.nextBoolean() ? subsets - 1 : random.nextInt(subsets)});
     }
 
     private Store.Ranking store() {
@@ -316,6 +377,10 @@ class RankingOperatorTest {
                         .addAll(Collections.nCopies((int) Math.max(0, fed.get(row)), row)));
         var shown = new ArrayList<Weighted>();
         for (List<List<Object>> rows : partitions.values()) {
+            if (store.stack().isPresent()) {
+                PlainStack.evaluate(store, rows).forEach(row -> shown.add(new Weighted(row, 1)));
+                continue;
+            }
             List<?> results = store.window().isPresent() ? results(store, rows) : ranks(store.kind(), rows);
             for (int row = 0; row < rows.size(); row++) {
                 if (!(results.get(row) instanceof Long rank

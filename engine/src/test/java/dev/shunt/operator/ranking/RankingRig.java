@@ -13,6 +13,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.WindowCalls;
+import dev.shunt.dataflow.WindowStack;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.vector.VectorCompiler;
 import dev.shunt.operator.BatchInput;
@@ -40,7 +41,7 @@ final class RankingRig {
     private static final Space SPACE = Space.of(new StoreId(1));
 
     private final MemoryState shard;
-    private final RankingOperator operator;
+    private RankingOperator operator;
     private final BatchInput input;
     private final BiFunction<Batch, long[], WeightedBatch> conversion;
     private final WorkContext work;
@@ -57,6 +58,18 @@ final class RankingRig {
         conversion = input.compile(new VectorCompiler());
         this.work = work;
         shard = new MemoryState(work.sizes());
+    }
+
+    /** As when another dataflow comes into force. */
+    void reshape(Store.Ranking store) {
+        operator = new RankingOperator(store);
+        state = operator.adopt(state);
+    }
+
+    static Store.Ranking stack(int keyWidth, List<SortKey> order, WindowStack calls) {
+        return ranking(keyWidth, RankKind.ROW_NUMBER, order, OptionalLong.empty())
+                .sortingInPlace()
+                .withStack(calls);
     }
 
     static Store.Ranking ranking(int keyWidth, RankKind kind, List<SortKey> order, OptionalLong limit) {

@@ -120,6 +120,22 @@ public sealed interface Atom extends Identity.Bearer {
                     id.and(computed.peerKeys).andInOrder(computed.calls));
         }
 
+        /** Whether it is a window that could be a part of a {@link dev.shunt.dataflow.WindowStack}. */
+        public boolean canBeStacked() {
+            return window.isPresent()
+                    && window.get().calls.stream()
+                            .noneMatch(call -> call.shape.kind().isForFirstRow() || Terms.usesClock(call.argument))
+                    && partition.stream().noneMatch(Terms::usesClock)
+                    && RowKeys.of(Rows.of(this)).isPresent();
+        }
+
+        /** Present if its input is all the rows of another. */
+        public Optional<Ranked> rankedInput() {
+            return input.soleAtom()
+                    .filter(atom -> atom instanceof Ranked && !input.isFiltered())
+                    .map(Ranked.class::cast);
+        }
+
         /** {@code peerKeys} is how many of the order's keys say which rows are peers. */
         public record Window(int peerKeys, List<Call> calls) {}
 

@@ -6,6 +6,7 @@ import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.WindowCalls;
+import dev.shunt.dataflow.WindowStack;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Prover;
@@ -323,7 +324,8 @@ public final class Blueprint {
             case Atom.Table table -> List.of(new Tap(new Input.Scan(table.store()), StoredColumns::slot));
             case Atom.Group group -> List.of(scan(groups(group)));
             case Atom.Union union -> branches(union, columns);
-            case Atom.Ranked ranked -> List.of(passing(ranking(ranked)));
+            case Atom.Ranked ranked ->
+                List.of(layerOf(ranked).map(this::stacked).orElseGet(() -> passing(ranking(ranked))));
             case Atom.Sealed sealed ->
                 List.of(sealed.order().isPresent() ? passing(ordered(sealed, columns)) : stored(sealed, columns));
             case Atom.Full full ->
@@ -441,8 +443,24 @@ public final class Blueprint {
                 : own.read(Type.BIGINT);
     }
 
+    /** A window that an earlier release stored stays as it is, and can be patched so. */
+    private Optional<WindowLayer> layerOf(Atom.Ranked ranked) {
+        return policy.allowsNewRankings()
+                ? WindowLayer.of(ranked, each -> precedent.hasRankingLike(each.id()))
+                : Optional.empty();
+    }
+
+    private Tap stacked(WindowLayer layer) {
+        RowDesign store = ranking(layer.storeId(), layer.base(), true);
+        return Tap.ofTerms(
+                new Input.Scan(store.shape().id()), term -> layer.read(layer.flat(term), store, currentView));
+    }
+
     private RowDesign ranking(Atom.Ranked ranked) {
-        Identity id = ranked.id();
+        return ranking(ranked.id(), ranked, false);
+    }
+
+    private RowDesign ranking(Identity id, Atom.Ranked ranked, boolean isStack) {
         return design(id, RowDesign.class, () -> {
             var fixed = new ArrayList<>(ranked.partition());
             var order = new ArrayList<SortKey>();
@@ -451,7 +469,8 @@ public final class Blueprint {
                         new Expression.Column(fixed.size(), key.value().type()), key.descending(), key.nullsFirst()));
                 fixed.add(key.value());
             }
-            Optional<WindowCalls> window = ranked.window().map(computed -> stored(computed, fixed));
+            Optional<WindowCalls> window =
+                    ranked.window().filter(_ -> !isStack).map(computed -> stored(computed, fixed));
             var shape = new Store.Ranking(
                     placeholder(),
                     ranked.partition().size(),
@@ -461,6 +480,8 @@ public final class Blueprint {
                     OptionalLong.empty(),
                     List.of(),
                     Optional.empty());
+            shape = policy.allowsNewRankings() ? shape.sortingInPlace() : shape;
+            shape = isStack ? shape.withStack(WindowStack.EMPTY) : shape;
             return new RowDesign(id, shape, currentView, taps(ranked.input(), fixed), fixed, Optional.empty());
         });
     }

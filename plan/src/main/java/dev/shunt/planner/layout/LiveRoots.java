@@ -15,6 +15,10 @@ public record LiveRoots(Set<Origin> roots, Set<Pair> lookups, Set<Pair> fullJoin
     /** The {@linkplain Likeness#outline outlines} of the tables, groups and rankings that say which rows there are. */
     public record Origin(Set<Long> outlines) {
         static Origin of(Atom atom) {
+            if (atom instanceof Atom.Ranked ranked
+                    && WindowLayer.of(ranked, _ -> false).orElse(null) instanceof WindowLayer layer) {
+                return new Origin(Set.of(atom.id().outline(), layer.storeId().outline()));
+            }
             if (atom instanceof Atom.Table || atom instanceof Atom.Group || atom instanceof Atom.Ranked) {
                 return new Origin(Set.of(atom.id().outline()));
             }

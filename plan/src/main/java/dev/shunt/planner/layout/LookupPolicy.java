@@ -1,6 +1,7 @@
 package dev.shunt.planner.layout;
 
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.WindowStack;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
@@ -33,9 +34,11 @@ public final class LookupPolicy {
 
     private final Optional<StoreId> clock;
     private final boolean allowsLookups;
+    private final int featureLevel;
 
     /** {@code clock} is the table of the time, if the graph has one. */
-    public LookupPolicy(List<Rows> views, Optional<StoreId> clock, boolean allowsLookups) {
+    public LookupPolicy(List<Rows> views, Optional<StoreId> clock, boolean allowsLookups, int featureLevel) {
+        this.featureLevel = featureLevel;
         unvisited = new ArrayDeque<>(views);
         this.clock = clock;
         this.allowsLookups = allowsLookups;
@@ -47,6 +50,11 @@ public final class LookupPolicy {
 
     boolean allowsLookups() {
         return allowsLookups;
+    }
+
+    /** Whether all nodes know stacks, and rankings that store their sort keys once. */
+    boolean allowsNewRankings() {
+        return featureLevel >= WindowStack.FEATURE_LEVEL;
     }
 
     /** Whether some ranking or window keeps the table's rows, spread by just these columns. */

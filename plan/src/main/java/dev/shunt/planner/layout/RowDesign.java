@@ -1,6 +1,8 @@
 package dev.shunt.planner.layout;
 
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.WindowStack;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Term;
@@ -14,6 +16,9 @@ import java.util.stream.IntStream;
 
 /** An index, a ranking or a check: a store that holds rows as they are fed. */
 public final class RowDesign implements Design {
+    /** The column of a stack's first call, which lies beyond all that could be fed. */
+    public static final int FIRST_CALL = 1 << 20;
+
     /** {@code values} has one expression for each edge. */
     public record Column(Identity id, String view, List<Expression> values) {}
 
@@ -24,6 +29,7 @@ public final class RowDesign implements Design {
     private final Optional<IndexedRows> indexed;
     private final int fixedWidth;
     private final List<Column> columns = new ArrayList<>();
+    private final List<WindowStack.Call> calls = new ArrayList<>();
 
     RowDesign(
             Identity id,
@@ -69,6 +75,11 @@ public final class RowDesign implements Design {
         return columns.stream().map(Column::id).toList();
     }
 
+    /** Those of a stack. Their expressions read this design's {@link Port}s. */
+    public List<WindowStack.Call> calls() {
+        return List.copyOf(calls);
+    }
+
     /** Present for an index. */
     public Optional<IndexedRows> indexed() {
         return indexed;
@@ -101,6 +112,20 @@ public final class RowDesign implements Design {
             add(term, reader);
         }
         return new Port(Port.LEFT, position).read(term.type());
+    }
+
+    boolean isSortedBy(Term term) {
+        return columns.subList(0, fixedWidth).stream().anyMatch(column -> column.id.equals(term.id()));
+    }
+
+    /** The result of a call of its stack. */
+    Expression compute(List<Expression> within, int peerKeys, WindowCall function) {
+        var wanted = new WindowStack.Call(FIRST_CALL + calls.size(), within, peerKeys, function);
+        Optional<WindowStack.Call> known = new WindowStack(calls).find(wanted);
+        if (known.isEmpty()) {
+            calls.add(wanted);
+        }
+        return new Port(Port.LEFT, known.orElse(wanted).column()).read(function.type());
     }
 
     private void add(Term term, String reader) {

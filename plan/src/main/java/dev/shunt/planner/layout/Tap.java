@@ -11,19 +11,34 @@ import java.util.List;
 import java.util.function.Function;
 
 /** A way to read some rows, with the columns left open. Reading a leaf makes the stores above hold it. */
-record Tap(Input input, Expression filter, Expression copies, Function<Term.Leaf, Expression> leaves) {
+record Tap(
+        Input input,
+        Expression filter,
+        Expression copies,
+        Function<Term.Leaf, Expression> leaves,
+        Function<Term, Expression> terms) {
+    /** One that computes every formula from its leaves. */
+    Tap(Input input, Expression filter, Expression copies, Function<Term.Leaf, Expression> leaves) {
+        this(input, filter, copies, leaves, term -> Terms.toExpression(term, leaves));
+    }
+
+    /** One whose store may hold whole formulas. */
+    static Tap ofTerms(Input input, Function<Term, Expression> terms) {
+        return new Tap(input, Expression.TRUE, Expression.ONE, terms::apply, terms);
+    }
+
     Tap(Input input, Function<Term.Leaf, Expression> leaves) {
         this(input, Expression.TRUE, Expression.ONE, leaves);
     }
 
     Expression read(Term term) {
-        return Terms.toExpression(term, leaves);
+        return terms.apply(term);
     }
 
     Tap where(List<Term> conjuncts) {
         var all = new ArrayList<>(List.of(filter));
         conjuncts.forEach(conjunct -> all.add(read(conjunct)));
-        return new Tap(input, Expressions.and(all), copies, leaves);
+        return new Tap(input, Expressions.and(all), copies, leaves, terms);
     }
 
     Edge edge(List<Term> columns) {

@@ -20,6 +20,7 @@ import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -183,7 +184,10 @@ final class Rankings {
 
     /** Gives the input's columns, then the calls. */
     NormalRelation window(NormalRelation input, List<Term> partition, List<Order> order, List<Atom.Ranked.Call> calls) {
-        Atom.Ranked atom = numbered(input, partition, order, calls);
+        Atom.Ranked whole = numbered(input, partition, order, calls);
+        Atom.Ranked atom = whole.canBeStacked() && !isStored.test(whole.id().outlineAlone())
+                ? forAStack(whole, partition, order).with(new Atom.Ranked.Window(order.size(), distinct(calls)))
+                : whole;
         List<Identity> stored = atom.window().stream()
                 .flatMap(window -> window.calls().stream())
                 .map(Atom.Ranked.Call::id)
@@ -195,6 +199,32 @@ final class Rankings {
                         .<Attribute>map(call -> new Attribute.WindowResult(
                                 stored.indexOf(call.id()), call.shape().type()))
                         .toList());
+    }
+
+    /** A stack's store is the same whatever its calls are. A window over another breaks ties as that does, so that the two can share one. */
+    private Atom.Ranked forAStack(Atom.Ranked window, List<Term> partition, List<Order> order) {
+        List<Term> ties =
+                window.order().stream().skip(order.size()).map(Order::value).toList();
+        Optional<List<Order>> ofLower = window.rankedInput()
+                .filter(Atom.Ranked::canBeStacked)
+                .map(lower -> lower.order().stream()
+                        .skip(lower.window().orElseThrow().peerKeys())
+                        .map(key -> new Order(passedOn(key.value(), Instance.of(lower)), false, false))
+                        .toList())
+                .filter(keys ->
+                        keys.size() == ties.size() && keys.stream().allMatch(key -> ties.contains(key.value())));
+        return ofLower.map(keys ->
+                        Atom.Ranked.of(window.input(), window.kind(), partition, Lists.concatenate(order, keys)))
+                .orElseGet(() -> laidOut(window.input(), window.kind(), partition, order, ties, List.of()));
+    }
+
+    private static List<Atom.Ranked.Call> distinct(List<Atom.Ranked.Call> calls) {
+        var seen = new HashSet<Identity>();
+        return calls.stream().filter(call -> seen.add(call.id())).toList();
+    }
+
+    private static Term passedOn(Term term, Instance ranked) {
+        return Terms.replaceLeaves(term, leaf -> ranked.leaf(new Attribute.Passed(leaf)));
     }
 
     /**
@@ -229,7 +259,7 @@ final class Rankings {
         Instance instance = Instance.of(atom);
         var columns = new ArrayList<Term>();
         for (Term column : input.columns()) {
-            columns.add(Terms.replaceLeaves(column, leaf -> instance.leaf(new Attribute.Passed(leaf))));
+            columns.add(passedOn(column, instance));
         }
         added.forEach(attribute -> columns.add(instance.leaf(attribute)));
         return new NormalRelation(Rows.of(atom), columns);

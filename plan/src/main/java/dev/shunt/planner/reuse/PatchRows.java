@@ -3,6 +3,7 @@ package dev.shunt.planner.reuse;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.WindowStack;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.form.Spelling;
 import dev.shunt.planner.reuse.BuildStep.Method;
@@ -100,18 +101,16 @@ final class PatchRows implements ReuseRule<WantedRows> {
                                 != wanted.columns().get(held.number()).id().outline())
                 .anyMatch(held -> wanted.edges().stream()
                         .anyMatch(edge -> Port.within(edge.columns().get(held.number())).stream()
-                                .anyMatch(port -> port.column() == Port.EXTRA
-                                        && keepsRunningTotal(
-                                                wanted.reuse().circuit().store(edge.storeAt(port))))));
+                                .anyMatch(port -> isRunningTotal(
+                                        wanted.reuse().circuit().store(edge.storeAt(port)), port.column()))));
     }
 
-    private static boolean keepsRunningTotal(Store store) {
+    private static boolean isRunningTotal(Store store, int column) {
         return store instanceof Store.Ranking ranking
-                && ranking.window().stream()
-                        .flatMap(window -> window.calls().stream())
-                        .anyMatch(call -> call.kind() == WindowCall.Kind.SUM
-                                && call.frame().start().isBounded()
-                                        != call.frame().end().isBounded());
+                && (column == Port.EXTRA
+                                ? ranking.calls().stream()
+                                : ranking.callAt(column).map(WindowStack.Call::function).stream())
+                        .anyMatch(WindowCall::isRunningTotal);
     }
 
     /** A few rows of a VALUES list say as much about the order of the columns as all do. */

@@ -119,7 +119,8 @@ public final class Placer {
             }
             case RowDesign rows -> {
                 var wanted = new WantedRows(rows, bind(rows.edges()), reuse);
-                yield anew ? wanted.build() : ReuseRules.apply(ReuseRules.FOR_ROWS, wanted, reuse);
+                PlacedStore placed = anew ? wanted.build() : ReuseRules.apply(ReuseRules.FOR_ROWS, wanted, reuse);
+                yield StackCalls.addTo(placed, rows, reuse.circuit());
             }
         };
     }

@@ -7,6 +7,7 @@ import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Lifting;
 import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.UsedCalls;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
@@ -19,12 +20,15 @@ public final class Pruning {
     private final List<Label> labels;
     private final Set<Part> kept = new HashSet<>();
     private final int used;
+    private final UsedCalls calls;
 
     public Pruning(Catalog catalog, Dataflow dataflow, List<Label> labels) {
         this.labels = labels;
         circuit = Lifting.lift(dataflow);
         add(readBy(catalog, circuit));
         used = kept.size();
+        calls = new UsedCalls(circuit);
+        catalog.relations().values().forEach(readable -> calls.admit(Lifting.lift(readable.flows(), circuit)));
     }
 
     /** Keeps what is still here of the state that another version reads. */
@@ -35,8 +39,9 @@ public final class Pruning {
                 .toList());
     }
 
-    /** Keeps all accumulators of these stores. */
+    /** Keeps all accumulators and window calls of these stores. */
     public void keep(Set<StoreId> stores) {
+        stores.forEach(calls::admitAllOf);
         add(stores.stream()
                 .filter(circuit::has)
                 .flatMap(store -> Part.of(circuit.store(store)).stream())
@@ -48,6 +53,8 @@ public final class Pruning {
     }
 
     public Dataflow dataflow() {
+        kept.forEach(part -> calls.admit(circuit.edgesInto(part)));
+        calls.dropTheRest();
         return new Lowering(circuit, kept, () -> {
                     throw new IllegalStateException("A live version has no fill");
                 })

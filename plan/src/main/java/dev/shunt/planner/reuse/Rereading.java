@@ -8,6 +8,7 @@ import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.RankLimits;
+import dev.shunt.planner.wiring.UsedCalls;
 import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -30,7 +31,9 @@ public record Rereading(Map<String, List<Flow>> flows, Set<String> readAlike) {
     static Optional<Rereading> of(ReuseState reuse, Map<String, List<Edge>> readers, Collection<StoreId> checks) {
         LiveState live = reuse.live();
         Set<Part> needed = reuse.circuit().upstreamOf(Transition.rootsOf(readers, checks, reuse.circuit()));
-        if (!needed.stream().allMatch(part -> staysAsItIs(part, reuse)) || !passTheSameRanks(readers, live)) {
+        if (!needed.stream().allMatch(part -> staysAsItIs(part, reuse))
+                || !passTheSameRanks(readers, live)
+                || !leaveNoCallUnread(readers, live)) {
             return Optional.empty();
         }
         var routed = new RoutedCircuit(live.circuit(), live, new CopyPlacer(reuse, Set.of(), new HashSet<>()), false);
@@ -65,6 +68,16 @@ public record Rereading(Map<String, List<Flow>> flows, Set<String> readAlike) {
                         || live.labels()
                                 .get(part.store())
                                 .hasContentsOf(reuse.labels().get(part.store())));
+    }
+
+    private static boolean leaveNoCallUnread(Map<String, List<Edge>> readers, LiveState live) {
+        var before = new UsedCalls(live.circuit());
+        var after = new UsedCalls(live.circuit());
+        readers.forEach((view, edges) -> {
+            before.admit(live.hasView(view) ? live.edgesOf(view) : List.of());
+            after.admit(edges);
+        });
+        return after.includes(before);
     }
 
     private static boolean passTheSameRanks(Map<String, List<Edge>> readers, LiveState live) {

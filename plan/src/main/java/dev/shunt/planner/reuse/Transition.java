@@ -17,6 +17,7 @@ import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.RankLimits;
 import dev.shunt.planner.wiring.StoredCopies;
 import dev.shunt.planner.wiring.Stores;
+import dev.shunt.planner.wiring.UsedCalls;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -105,6 +106,10 @@ public final class Transition {
         readers.values().forEach(limits::admit);
         kept.forEach(part -> limits.admit(stored.edgesInto(part)));
         limits.applyTo(stored);
+        var calls = new UsedCalls(stored);
+        readers.values().forEach(calls::admit);
+        kept.forEach(part -> calls.admit(stored.edgesInto(part)));
+        calls.dropTheRest();
         after = new Lowering(stored, kept, reuse::nextNumber);
         lifted = new StoredCopies(Lifting.lift(after.dataflow()));
 

@@ -134,9 +134,13 @@ public final class Lifting {
                         + groups.accumulators()
                                 .get(position - groups.keyWidth())
                                 .id();
-            case Store.Ranking _
-            when position
-                    == circuit.edgesInto(Part.whole(id)).getFirst().columns().size() -> Port.EXTRA;
+            case Store.Ranking ranking
+            when ranking.stack().isEmpty()
+                    && position
+                            == circuit.edgesInto(Part.whole(id))
+                                    .getFirst()
+                                    .columns()
+                                    .size() -> Port.EXTRA;
             case Store _ -> position;
         };
     }

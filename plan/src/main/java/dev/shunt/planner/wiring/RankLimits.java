@@ -56,7 +56,7 @@ public final class RankLimits {
         for (Store store : List.copyOf(circuit.stores())) {
             if (store instanceof Store.Ranking ranking) {
                 long limit = limits.getOrDefault(store.id(), ALL);
-                circuit.put(Stores.withLimit(ranking, limit == ALL ? OptionalLong.empty() : OptionalLong.of(limit)));
+                circuit.put(ranking.withLimit(limit == ALL ? OptionalLong.empty() : OptionalLong.of(limit)));
             }
         }
     }

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.dataflow.WindowStack;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
@@ -26,16 +27,7 @@ public final class Stores {
                         index.order(),
                         inputs,
                         forkOf);
-            case Store.Ranking ranking ->
-                new Store.Ranking(
-                        id,
-                        ranking.keyWidth(),
-                        ranking.kind(),
-                        ranking.window(),
-                        ranking.order(),
-                        ranking.limit(),
-                        inputs,
-                        forkOf);
+            case Store.Ranking ranking -> ranking.with(id, inputs, forkOf);
             case Store.Check _ -> new Store.Check(id, inputs, forkOf);
             case Store.Output output -> output.with(id, inputs);
         };
@@ -55,18 +47,6 @@ public final class Stores {
                 model.id(), model.keyWidth(), model.partitionWidth(), accumulators, model.inputs(), model.forkOf());
     }
 
-    static Store.Ranking withLimit(Store.Ranking model, OptionalLong limit) {
-        return new Store.Ranking(
-                model.id(),
-                model.keyWidth(),
-                model.kind(),
-                model.window(),
-                model.order(),
-                limit,
-                model.inputs(),
-                model.forkOf());
-    }
-
     /** Whether one could be a fork of the other. */
     public static boolean sameShape(Store.Derived first, Store.Derived second) {
         return bare(first, first.id()).equals(bare(second, first.id()));
@@ -76,7 +56,11 @@ public final class Stores {
         Store.Derived unfed = like(store, id, List.of(), Optional.empty());
         return switch (unfed) {
             case Store.Groups groups -> withAccumulators(groups, List.of());
-            case Store.Ranking ranking -> withLimit(ranking, OptionalLong.empty());
+            // A fork stores its sort keys as its origin does, and a stack's calls are no part of its rows.
+            case Store.Ranking ranking ->
+                (ranking.stack().isPresent() ? ranking.withStack(WindowStack.EMPTY) : ranking)
+                        .withLimit(OptionalLong.empty())
+                        .sortingInPlace();
             case Store.Index _, Store.Check _, Store.Output _ -> unfed;
         };
     }

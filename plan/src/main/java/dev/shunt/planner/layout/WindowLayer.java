@@ -1,0 +1,233 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.algebra.Frame;
+import dev.shunt.algebra.WindowCall;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Atom.Ranked.Order;
+import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.value.Type;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.DoublePredicate;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+
+/**
+ * A window as some calls of a {@link WindowStack}. It lies on the store of the window that it reads, if its partitions lie within that store's
+ * and it goes by the same order. Terms here are <em>flat</em>: their leaves are those of the lowest window's input, or results of the layers.
+ *
+ * <pre>
+ * LAG(at)          OVER (PARTITION BY line ORDER BY at)            the store, by line and time
+ * count(long gaps) OVER (PARTITION BY line ORDER BY at) AS spell   a layer on that
+ * FIRST_VALUE(x)   OVER (PARTITION BY line, spell ORDER BY at)     a layer within spell, which never falls along the order
+ * </pre>
+ *
+ * <p>Safety: nothing lies between the two windows, so they have the same rows. Each of the upper one's partitions is a run of neighbours
+ * among those, in which they stand in its own order. Where only its tie-breakers differ, no call depends on them.
+ *
+ * @param within what the window is partitioned by, beyond the store's key
+ */
+record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<Term> within) {
+    /** Empty if it needs a store of the older kind. {@code staysAsItIs} says so of others too. */
+    static Optional<WindowLayer> of(Atom.Ranked ranked, Predicate<Atom.Ranked> staysAsItIs) {
+        if (!ranked.canBeStacked() || staysAsItIs.test(ranked)) {
+            return Optional.empty();
+        }
+        return ranked.rankedInput()
+                .flatMap(lower -> of(lower, staysAsItIs))
+                .flatMap(lower -> lower.under(ranked))
+                .or(() -> Optional.of(new WindowLayer(ranked, Optional.empty(), List.of())));
+    }
+
+    /** The window whose rows are stored. */
+    Atom.Ranked base() {
+        return below.map(WindowLayer::base).orElse(window);
+    }
+
+    /** What the store holds, whatever is computed from it. */
+    Identity storeId() {
+        Atom.Ranked base = base();
+        return Atom.Ranked.of(base.input(), base.kind(), base.partition(), base.order())
+                .id()
+                .and("stack");
+    }
+
+    private Optional<WindowLayer> under(Atom.Ranked upper) {
+        Atom.Ranked base = base();
+        List<Term> partition = upper.partition().stream().map(this::flat).toList();
+        List<Term> finer = partition.stream()
+                .filter(key ->
+                        !(key instanceof Term.Literal) && !base.partition().contains(key))
+                .toList();
+        List<Order> order = upper.order().stream()
+                .map(key -> new Order(flat(key.value()), key.descending(), key.nullsFirst()))
+                .toList();
+        Atom.Ranked.Window calls = upper.window().orElseThrow();
+        boolean hasItsOrder = order.equals(base.order())
+                || (calls.calls().stream().noneMatch(call -> call.shape().dependsOnTies())
+                        && calls.peerKeys() <= base.order().size()
+                        && order.subList(0, calls.peerKeys())
+                                .equals(base.order().subList(0, calls.peerKeys())));
+        return hasItsOrder
+                        && partition.containsAll(base.partition())
+                        && finer.stream().allMatch(key -> isMonotonic(key, finer))
+                ? Optional.of(new WindowLayer(upper, Optional.of(this), finer))
+                : Optional.empty();
+    }
+
+    /** From a term over this window's rows. */
+    Term flat(Term term) {
+        return Terms.replaceLeaves(
+                term, leaf -> leaf.attribute() instanceof Attribute.Passed passed ? flatInput(passed.term()) : leaf);
+    }
+
+    private Term flatInput(Term term) {
+        return below.map(layer -> layer.flat(term)).orElse(term);
+    }
+
+    /** The layer that gives a flat leaf, unless it is stored. */
+    private Optional<WindowLayer> giving(Term.Leaf leaf) {
+        return leaf.instance().atom().id().equals(window.id())
+                ? Optional.of(this)
+                : below.flatMap(layer -> layer.giving(leaf));
+    }
+
+    private Atom.Ranked.Call callOf(Term.Leaf result) {
+        return window.window().orElseThrow().calls().get(((Attribute.WindowResult) result.attribute()).position());
+    }
+
+    /** Whether a value only rises or only falls along the store's order, among rows that agree in {@code keys}. NULL is at one end. */
+    private boolean isMonotonic(Term value, List<Term> keys) {
+        if (!base().order().isEmpty() && value.equals(base().order().getFirst().value())) {
+            return true;
+        }
+        if (value instanceof Term.Leaf leaf) {
+            return giving(leaf).filter(layer -> layer.runs(leaf, keys)).isPresent();
+        }
+        if (!(value instanceof Term.Call call)) {
+            return false;
+        }
+        List<Term> varying = call.arguments().stream()
+                .filter(argument -> !(argument instanceof Term.Literal))
+                .toList();
+        return varying.size() == 1
+                && (isCount(call, keys)
+                        || (keepsOrder(call, varying.getFirst().type()) && isMonotonic(varying.getFirst(), keys)));
+    }
+
+    /** A running count is a sum of ones that is 0 while it has none. */
+    private boolean isCount(Term.Call call, List<Term> keys) {
+        return call.function() == Function.COALESCE
+                && call.arguments().size() == 2
+                && call.argument(0) instanceof Term.Leaf sum
+                && isNumber(call.argument(1), number -> number == 0)
+                && giving(sum)
+                        .filter(layer ->
+                                layer.callOf(sum).shape().kind() == WindowCall.Kind.SUM && layer.runs(sum, keys))
+                        .isPresent();
+    }
+
+    /** Whether one of this layer's results is a running extreme, or a running sum of what is never negative. */
+    private boolean runs(Term.Leaf result, List<Term> keys) {
+        Atom.Ranked.Call call = callOf(result);
+        Frame frame = call.shape().frame();
+        return keys.containsAll(within)
+                && !(frame.start().isBounded() && frame.end().isBounded())
+                && switch (call.shape().kind()) {
+                    case MIN, MAX -> true;
+                    case SUM -> isNeverNegative(call.argument());
+                    default -> false;
+                };
+    }
+
+    private static boolean isNeverNegative(Term value) {
+        if (!(value instanceof Term.Call call)) {
+            return value instanceof Term.Literal literal
+                    && (literal.constant().value() == null || isNumber(literal, number -> number >= 0));
+        }
+        List<Term> arguments = call.arguments();
+        return switch (call.function()) {
+            case CASE ->
+                IntStream.range(0, arguments.size())
+                        .filter(i -> i % 2 == 1 || i == arguments.size() - 1)
+                        .allMatch(i -> isNeverNegative(arguments.get(i)));
+            case COALESCE -> arguments.stream().allMatch(WindowLayer::isNeverNegative);
+            case CAST -> call.argument(0).type().equals(Type.BOOLEAN) || isNeverNegative(call.argument(0));
+            default -> false;
+        };
+    }
+
+    private static boolean isNumber(Term value, DoublePredicate test) {
+        return value instanceof Term.Literal literal
+                && literal.constant().value() instanceof Number number
+                && test.test(number.doubleValue());
+    }
+
+    /** Only what cannot fail in the middle of a partition: a number too large for its type is at one end. */
+    private static boolean keepsOrder(Term.Call call, Type from) {
+        boolean isLocalTime = from.kind() == Type.Kind.DATE || from.kind() == Type.Kind.TIMESTAMP;
+        return switch (call.function()) {
+            case ADD, SUBTRACT -> from.kind().integral() && call.type().kind().integral();
+            case CAST ->
+                isLocalTime
+                        ? call.type().kind() == Type.Kind.DATE || call.type().kind() == Type.Kind.TIMESTAMP
+                        : from.kind().integral() && call.type().kind().integral();
+            case DATE_TRUNC -> isLocalTime && call.type().kind() == Type.Kind.TIMESTAMP;
+            default -> false;
+        };
+    }
+
+    /** Makes the store hold and compute what a flat term needs. A formula that it is sorted by is not computed again. */
+    Expression read(Term term, RowDesign store, String reader) {
+        if (term instanceof Term.Leaf leaf) {
+            return giving(leaf)
+                    .map(layer -> layer.result(leaf, leaf.type(), store, reader))
+                    .orElseGet(() -> store.read(leaf, reader));
+        }
+        if (!(term instanceof Term.Call call) || store.isSortedBy(call)) {
+            return store.read(term, reader);
+        }
+        if (call.function() == Function.FAILURE_OF) {
+            return Terms.toExpression(call, leaf -> read(leaf, store, reader));
+        }
+        return firstValue(call, store, reader)
+                .orElseGet(() -> new Expression.Call(
+                        call.function(),
+                        call.arguments().stream()
+                                .map(argument -> read(argument, store, reader))
+                                .toList(),
+                        call.type()));
+    }
+
+    /** LAG and its like take the one value out of a record, which then need not be made. */
+    private Optional<Expression> firstValue(Term.Call call, RowDesign store, String reader) {
+        if (call.function() != Function.ELEMENT
+                || !(call.argument(0) instanceof Term.Leaf record)
+                || !record.type().equals(Type.RECORD)
+                || call.type().equals(Type.RECORD)
+                || !isNumber(call.argument(1), number -> number == 1)) {
+            return Optional.empty();
+        }
+        return giving(record).map(layer -> layer.result(record, call.type(), store, reader));
+    }
+
+    private Expression result(Term.Leaf leaf, Type type, RowDesign store, String reader) {
+        WindowCall shape = callOf(leaf).shape();
+        return store.compute(
+                within.stream().map(key -> read(key, store, reader)).toList(),
+                shape.frame().unit() == Frame.Unit.ROWS
+                        ? 0
+                        : window.window().orElseThrow().peerKeys(),
+                new WindowCall(
+                        shape.kind(),
+                        read(flatInput(callOf(leaf).argument()), store, reader),
+                        shape.frame(),
+                        shape.parameter(),
+                        type));
+    }
+}
