@@ -8,6 +8,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.estimate.Sizes;
 import dev.shunt.security.Role;
 import dev.shunt.topology.MembershipState;
+import dev.shunt.value.Since;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -29,6 +30,15 @@ public interface StatusApi {
 
     Procedure<StoreCosts.Request, StoreCosts> STORES =
             new Procedure<>("stores", Role.READ, StoreCosts.Request.class, StoreCosts.class);
+
+    /**
+     * @param windowShare how full the write window is. From 1 on, writers are slowed
+     * @param epochsWaitFor one word, such as {@code workers} or {@code memory}
+     */
+    record Writes(double windowShare, Optional<Slowed> slowed, String epochsWaitFor) {}
+
+    /** {@code reason} is one word for programs, such as {@code long_replay}. */
+    record Slowed(String reason, String explanation) {}
 
     record SizesRequest(Optional<String> relation) {}
 
@@ -56,7 +66,8 @@ public interface StatusApi {
             List<StaleViews> setAside,
             Optional<String> awaiting,
             Optional<String> largeTransaction,
-            @JsonSetter(nulls = Nulls.AS_EMPTY) List<FailingViews> failing) {
+            @JsonSetter(nulls = Nulls.AS_EMPTY) List<FailingViews> failing,
+            @Since(6) Optional<Writes> writes) {
         /** Of the running and queued {@code migrations}, the first that is at work, or else the first. */
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
         public Optional<MigrationReport> migration() {

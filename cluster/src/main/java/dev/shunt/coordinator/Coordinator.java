@@ -94,7 +94,7 @@ final class Coordinator {
         roster = new Roster(term);
         replicas = new ReplicaKeeper(term, roster);
         files = new FileKeeper(term, roster);
-        pace = new Pace(surroundings.limits(), term.loop().now());
+        pace = new Pace(term);
         layouts = new Layouts(term, surroundings.background());
         semantics = new SemanticsKeeper(term, roster);
         lead = new LeadKeeper(term, roster);
@@ -122,7 +122,7 @@ final class Coordinator {
         replanning = new Replanning(term, semantics, intake::apply);
         fallback = new BulkFallback(term, generations, admissions, starter);
         retention = new RetentionTimer(term);
-        monitor = new Monitor(term, roster, generations, pace, this::outdatedViews);
+        monitor = new Monitor(term, roster, generations, pace, writes::status, this::outdatedViews);
         voters = new VoterKeeper(term, roster);
         survivingUsers = new SurvivingUsers(term);
         membership = new Membership(term, roster, replicas, generations);

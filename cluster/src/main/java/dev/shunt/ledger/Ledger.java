@@ -24,6 +24,7 @@ import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.RowPrice;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
@@ -97,6 +98,9 @@ public final class Ledger implements LogApplier {
 
     /** Not part of the replicated state. */
     private BooleanSupplier expectsImport = () -> false;
+
+    /** They only spare the next coordinator from learning them again, and so are not saved. */
+    private List<RowPrice> rowPrices = List.of();
 
     private CommitTimes commitTimes = new CommitTimes();
     /** Present only while it is beyond the frontier. */
@@ -356,6 +360,10 @@ public final class Ledger implements LogApplier {
         return transactions.backlog().after(point).map(Stream::toList);
     }
 
+    public synchronized List<RowPrice> rowPrices() {
+        return rowPrices;
+    }
+
     public synchronized long unpublishedRows() {
         return rowsAfter(latest().point());
     }
@@ -571,7 +579,10 @@ public final class Ledger implements LogApplier {
                 holdsUpgrades = held;
                 yield Verdict.APPLIED;
             }
-            case Step.RecordCheckpoint step -> moveTo(state.record(step));
+            case Step.RecordCheckpoint step -> {
+                rowPrices = step.prices().orElse(rowPrices);
+                yield moveTo(state.record(step));
+            }
             case Step.RecordScans(FillProgress progress) ->
                 moveTo(Optional.of(state.journalled(journal.scanned(progress))));
             case Step.Publish step -> moveTo(state.publish(step));

@@ -7,9 +7,11 @@ import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Plan;
+import dev.shunt.protocol.EpochWork;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.RowPrice;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.rehearsal.WrongView;
 import dev.shunt.security.Users;
@@ -100,7 +102,16 @@ public sealed interface Step {
     /** While they are held, the feature level is not raised unasked. */
     record HoldUpgrades(boolean held) implements Step {}
 
-    record RecordCheckpoint(Checkpoint checkpoint, List<FillProgress> progress, long atMillis) implements Step {}
+    record RecordCheckpoint(
+            Checkpoint checkpoint,
+            List<FillProgress> progress,
+            long atMillis,
+            @Since(EpochWork.LEVEL) Optional<List<RowPrice>> prices)
+            implements Step {
+        public RecordCheckpoint(Checkpoint checkpoint, List<FillProgress> progress, long atMillis) {
+            this(checkpoint, progress, atMillis, Optional.empty());
+        }
+    }
 
     /** Notes how far a migration's scans have come, and what they have read again, whether or not a checkpoint will hold it. */
     @Since(RecordScans.LEVEL)

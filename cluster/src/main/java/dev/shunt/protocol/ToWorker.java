@@ -172,6 +172,7 @@ public interface ToWorker {
      * @param wallMillis this node's time of day, if the probe told the coordinator's clock
      * @param lockHolders the open transactions that have asked for locks
      * @param backfillBytes of the files that this node's running backfills have written
+     * @param work what the running epoch has cost so far
      */
     record Report(
             long incarnation,
@@ -194,7 +195,8 @@ public interface ToWorker {
             boolean cold,
             @Since(Lease.LEVEL) Optional<Long> wallMillis,
             @Since(5) Optional<List<Long>> lockHolders,
-            @Since(6) Optional<Long> backfillBytes) {}
+            @Since(6) Optional<Long> backfillBytes,
+            @Since(EpochWork.LEVEL) Optional<EpochWork> work) {}
 
     /** It concerns only the gateway, as the node counts as down in all other respects. */
     record RelayedProbe(NodeId coordinator, NodeId to, Probe probe) {
@@ -225,7 +227,8 @@ public interface ToWorker {
             double unsavedPressure,
             Map<StoreId, Long> rowsWritten,
             Optional<EpochFailure> failure,
-            @Since(6) Optional<Map<BackfillId, Efforts.Effort>> efforts) {
+            @Since(6) Optional<Map<BackfillId, Efforts.Effort>> efforts,
+            @Since(EpochWork.LEVEL) Optional<EpochWork> work) {
         /** Nothing else in it means anything. */
         public static EpochReport of(EpochFailure failure) {
             return new EpochReport(
@@ -234,6 +237,7 @@ public interface ToWorker {
                     0,
                     Map.of(),
                     Optional.of(failure),
+                    Optional.empty(),
                     Optional.empty());
         }
 

@@ -15,6 +15,7 @@ import dev.shunt.loop.Futures;
 import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.EpochWork;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
@@ -41,6 +42,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
 
@@ -53,6 +55,7 @@ final class GenerationRun {
     private final LoadFiles loadFiles;
     private final EpochStates epochs;
     private final IntSupplier featureLevel;
+    private final Executor compute;
     private final List<ShardId> led;
     private final Map<NodeId, Long> brokenConnections = new HashMap<>();
     private final SortedMap<ShardId, ShardState> states = new TreeMap<>();
@@ -82,13 +85,15 @@ final class GenerationRun {
             LoadFiles loadFiles,
             EpochStates epochs,
             IntSupplier featureLevel) {
-        this.featureLevel = featureLevel;
         this.start = start;
         this.threads = threads;
         this.transport = transport;
         this.replicas = replicas;
         this.loadFiles = loadFiles;
         this.epochs = epochs;
+        this.featureLevel = featureLevel;
+        compute = threads.meter().counting(threads.compute());
+        threads.meter().reset();
         expected = new ExpectedDataflow(threads.scans());
         led = IntStream.range(0, start.leaders().size())
                 .filter(shard -> start.leaders().get(shard).equals(transport.self()))
@@ -122,7 +127,7 @@ final class GenerationRun {
                             start.leaders(),
                             states,
                             (to, message) -> exchanges.get(to).add(message),
-                            threads.compute(),
+                            compute,
                             threads.builds().sendingBy((to, message) -> {
                                 var _ = send(to, ToWorker.SHUFFLE, message);
                             }),
@@ -195,11 +200,16 @@ final class GenerationRun {
         threads.credits().watch(result, sealed.number() == 0);
         Futures.forward(
                 gather(order)
-                        .thenCombineAsync(next, (blocks, edited) -> unpack(order, edited, blocks), threads.compute())
+                        .thenCombineAsync(next, (blocks, edited) -> unpack(order, edited, blocks), compute)
                         .thenComposeAsync(input -> compute(order, input), threads.loop())
                         .thenComposeAsync(outcome -> seal(order, outcome), threads.loop()),
                 result);
         return result.exceptionallyCompose(failure -> EpochFailures.report(order.epoch(), failure));
+    }
+
+    /** That of the epoch after the last sealed one. */
+    Optional<EpochWork> workSoFar() {
+        return Optional.of(threads.meter().read(sealed.next())).filter(_ -> featureLevel.getAsInt() >= EpochWork.LEVEL);
     }
 
     CompletableFuture<Void> cut(ToWorker.CutCheckpoint order) {
@@ -334,7 +344,7 @@ final class GenerationRun {
                             order.stamp().ifPresent(stamp -> engine.stamp(shard, stamp));
                             snapshots.put(shard, states.get(shard).seal());
                         },
-                        threads.compute()))
+                        compute))
                 .toArray(CompletableFuture[]::new));
         touchingStates = sealing;
         return sealing.whenCompleteAsync(
@@ -342,6 +352,8 @@ final class GenerationRun {
                         threads.loop())
                 .thenApplyAsync(
                         _ -> {
+                            Optional<EpochWork> work = workSoFar();
+                            threads.meter().reset();
                             sealed = epoch;
                             return new EpochReport(
                                     outcome,
@@ -350,7 +362,8 @@ final class GenerationRun {
                                     written,
                                     Optional.empty(),
                                     Optional.of(engine.takeEfforts())
-                                            .filter(some -> !some.isEmpty() && featureLevel.getAsInt() >= 6));
+                                            .filter(some -> !some.isEmpty() && featureLevel.getAsInt() >= 6),
+                                    work);
                         },
                         threads.loop());
     }

@@ -57,7 +57,8 @@ public final class Worker {
             Executor scans,
             Executor elastic,
             BuildResources builds,
-            Credits credits) {}
+            Credits credits,
+            WorkMeter meter) {}
 
     private final long incarnation;
     private final Threads threads;
@@ -237,7 +238,8 @@ public final class Worker {
                 !coldStart.isOver(),
                 probe.clockNanos().map(_ -> threads.loop().wallMillis()),
                 readers.lockHolders(),
-                Optional.of(replicas.backfillBytes()).filter(_ -> readers.featureLevel() >= 6));
+                Optional.of(replicas.backfillBytes()).filter(_ -> readers.featureLevel() >= 6),
+                run.flatMap(GenerationRun::workSoFar));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

@@ -13,7 +13,6 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToCoordinator;
-import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.client.Subscriber;
 import dev.shunt.simulation.disk.SimulatedReplicas;
@@ -192,11 +191,8 @@ class BesideALoadTest {
         cluster.traffic.stop();
         rehearsal.world.runFor(ofSeconds(10));
         Client.Reading basis = rehearsal.await(client.read(true, Duration.ZERO, _ -> false));
-        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
-                ? ofMillis(50)
-                        .multipliedBy(
-                                epoch.writes().stream().mapToLong(Portion::rows).sum())
-                : Duration.ZERO);
+        cluster.network.chargeWork(epoch -> ofMillis(50)
+                .multipliedBy(epoch.writes().stream().mapToLong(Portion::rows).sum()));
         List<Put> orders = IntStream.range(1_000, 1_100 + LARGE_ROWS)
                 .mapToObj(id -> new Put("orders", id, List.of(id % 8, 1 + id % 99, 1), 1))
                 .toList();

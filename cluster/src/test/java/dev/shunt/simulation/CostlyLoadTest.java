@@ -1023,10 +1023,9 @@ class CostlyLoadTest {
     }
 
     private void chargeForRows(Duration each) {
-        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
-                ? each.multipliedBy(
-                        epoch.writes().stream().mapToLong(Portion::rows).sum())
-                : Duration.ZERO);
+        cluster.network.chargeFor(_ -> Duration.ZERO);
+        cluster.network.chargeWork(epoch -> each.multipliedBy(
+                epoch.writes().stream().mapToLong(Portion::rows).sum()));
     }
 
     /** Of writes to a table that the load has nothing to do with, until the load can be read and has been checked. */

@@ -202,14 +202,11 @@ class FailoverAtFullRateTest {
     }
 
     private void charge(Duration saving, int timesSlower) {
-        cluster.network.chargeFor(request -> switch (request) {
-            case ToWorker.RunEpoch epoch ->
-                ofSeconds(epoch.writes().stream().mapToLong(Portion::rows).sum())
-                        .multipliedBy(timesSlower)
-                        .dividedBy(ROWS_A_SECOND / 2);
-            case ToWorker.AwaitCheckpoint _ -> saving;
-            default -> Duration.ZERO;
-        });
+        cluster.network.chargeFor(request -> request instanceof ToWorker.AwaitCheckpoint ? saving : Duration.ZERO);
+        cluster.network.chargeWork(epoch -> ofSeconds(
+                        epoch.writes().stream().mapToLong(Portion::rows).sum())
+                .multipliedBy(timesSlower)
+                .dividedBy(ROWS_A_SECOND / 2));
     }
 
     private void write(int first) {

@@ -18,6 +18,7 @@ import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.network.SimulatedWork;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
 import java.io.IOException;
@@ -107,7 +108,8 @@ final class FortyMachines {
         cluster.traffic.stop();
         world.await("the graph", ofMinutes(1), cluster.operator.setUp(definition, cluster.rows));
         Arrays.fill(speeds, 1);
-        cluster.network.chargeEachNodeFor(this::costOf);
+        cluster.network.chargeFor(this::waitOf);
+        cluster.network.chargeEachNodeWork(this::workOf);
         startWriters();
         world.runFor(ofSeconds(10));
 
@@ -134,9 +136,9 @@ final class FortyMachines {
                 changes);
     }
 
-    private Duration costOf(NodeId node, Object request) {
+    private Duration waitOf(Object request) {
         return switch (request) {
-            case ToWorker.RunEpoch order -> barriersOf(order).plus(workOf(node, order));
+            case ToWorker.RunEpoch order -> barriersOf(order);
             case ToWorker.AwaitCheckpoint _ -> A_SAVE;
             case null, default -> Duration.ZERO;
         };
@@ -149,9 +151,10 @@ final class FortyMachines {
         return SHORTEST_BARRIERS.plus(times(LONGEST_BARRIERS.minus(SHORTEST_BARRIERS), Math.pow(draw, 3)));
     }
 
-    private Duration workOf(NodeId node, ToWorker.RunEpoch order) {
+    private SimulatedWork.Charge workOf(NodeId node, ToWorker.RunEpoch order) {
         long rows = order.writes().stream().mapToLong(Portion::rows).sum();
-        return times(A_ROW, rows * (order.epoch().number() == 1 ? TIMES_WHEN_COLD : 1) / speeds[node.number()]);
+        return new SimulatedWork.Charge(
+                A_ROW.multipliedBy(rows * (order.epoch().number() == 1 ? TIMES_WHEN_COLD : 1)), speeds[node.number()]);
     }
 
     private void followTheSpeeds() {

@@ -22,13 +22,11 @@ class FortyMachinesTest {
     }
 
     @Test
-    @ExpectedToFail(value = "Time at barriers is taken for time spent on rows", withExceptions = AssertionError.class)
     void writersKeepTheirRate() {
         assertThat(outcome.rate()).as("%s", outcome).isGreaterThanOrEqualTo(0.99);
     }
 
     @Test
-    @ExpectedToFail(value = "Time at barriers is taken for time spent on rows", withExceptions = AssertionError.class)
     void andNearlyAllOfItInEveryTenSeconds() {
         assertThat(outcome.lowestRate()).as("%s", outcome).isGreaterThanOrEqualTo(0.95);
     }

@@ -25,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -143,17 +144,18 @@ class LoadsSideBySideTest {
         }
 
         void charge(Duration row) {
-            cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
-                    ? EMPTY_EPOCH.plus(row.multipliedBy(rowsOf(epoch)))
-                    : Duration.ZERO);
+            chargeWork(epoch -> row.multipliedBy(rowsOf(epoch)));
         }
 
         /** Every epoch takes as long as if one node had all its rows. */
         void chargeOneShard(Duration row) {
             var rows = new HashMap<EpochId, Long>();
-            cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch epoch
-                    ? EMPTY_EPOCH.plus(row.multipliedBy(rows.merge(epoch.epoch(), rowsOf(epoch), Long::sum)))
-                    : Duration.ZERO);
+            chargeWork(epoch -> row.multipliedBy(rows.merge(epoch.epoch(), rowsOf(epoch), Long::sum)));
+        }
+
+        private void chargeWork(Function<ToWorker.RunEpoch, Duration> work) {
+            cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch ? EMPTY_EPOCH : Duration.ZERO);
+            cluster.network.chargeWork(work);
         }
 
         private static long rowsOf(ToWorker.RunEpoch epoch) {

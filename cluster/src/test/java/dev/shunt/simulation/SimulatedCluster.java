@@ -240,7 +240,8 @@ final class SimulatedCluster implements Observer {
                 background,
                 background,
                 buildsOf(process),
-                Credits.unlimited());
+                Credits.unlimited(),
+                network.at(node).work());
         var worker = new Worker(
                 process.incarnation(),
                 threads,

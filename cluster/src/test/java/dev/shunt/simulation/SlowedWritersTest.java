@@ -174,11 +174,8 @@ class SlowedWritersTest {
         }
 
         void charge(Function<ToWorker.RunEpoch, Duration> epochs, Duration saving) {
-            cluster.network.chargeFor(request -> switch (request) {
-                case ToWorker.RunEpoch epoch -> epochs.apply(epoch);
-                case ToWorker.AwaitCheckpoint _ -> saving;
-                default -> Duration.ZERO;
-            });
+            cluster.network.chargeFor(request -> request instanceof ToWorker.AwaitCheckpoint ? saving : Duration.ZERO);
+            cluster.network.chargeWork(epochs);
         }
 
         void write(String table, int rows) {

@@ -43,6 +43,7 @@ import dev.shunt.transport.NettyTransport;
 import dev.shunt.work.Credits;
 import dev.shunt.work.WorkContext;
 import dev.shunt.worker.EngineWarmUp;
+import dev.shunt.worker.TaskTimes;
 import dev.shunt.worker.Worker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -148,7 +149,14 @@ public final class Node {
         canaries.start();
         var worker = new Worker(
                 incarnation,
-                new Worker.Threads(new ThreadLoop("worker"), compute, background, elastic, builds, Credits.OF_NODE),
+                new Worker.Threads(
+                        new ThreadLoop("worker"),
+                        compute,
+                        background,
+                        elastic,
+                        builds,
+                        Credits.OF_NODE,
+                        new TaskTimes(System::nanoTime, ThreadMeter.ofThisProcess())),
                 transport,
                 replicas,
                 loadFiles,

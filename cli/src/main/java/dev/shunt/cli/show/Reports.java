@@ -138,6 +138,14 @@ public final class Reports {
                                 group.error(),
                                 group.row().isEmpty() ? "" : " for the row " + group.row(),
                                 String.join(", ", group.views()))));
+        status.writes()
+                .ifPresent(writes -> writes.slowed()
+                        .ifPresent(slowed -> text.add(
+                                "Writers wait, as %s. The write window is %d%% full, and the next epoch waits for: %s."
+                                        .formatted(
+                                                slowed.explanation(),
+                                                Math.round(100 * writes.windowShare()),
+                                                writes.epochsWaitFor()))));
         status.largeTransaction().ifPresent(progress -> text.add("Meanwhile " + progress + "."));
         status.nodes()
                 .forEach(node -> node.slow()

@@ -34,14 +34,19 @@ public final class Monitor {
     private double worstLagSeconds;
 
     public Monitor(
-            LeaderTerm term, Roster roster, Generations generations, Pace pace, Supplier<Set<String>> outdatedViews) {
+            LeaderTerm term,
+            Roster roster,
+            Generations generations,
+            Pace pace,
+            Supplier<StatusApi.Writes> writes,
+            Supplier<Set<String>> outdatedViews) {
         this.term = term;
         this.roster = roster;
         this.generations = generations;
         this.pace = pace;
         lag = new LagMeter(term, term.ledger()::latest);
         loadLag = new LagMeter(term, () -> term.state().published());
-        reporter = new StatusReporter(term, roster, generations, lag, loadLag, outdatedViews);
+        reporter = new StatusReporter(term, roster, generations, lag, loadLag, writes, outdatedViews);
         sampledAt = term.loop().now();
     }
 

@@ -39,6 +39,7 @@ final class StatusReporter {
     private final Generations generations;
     private final LagMeter lag;
     private final LagMeter loadLag;
+    private final Supplier<StatusApi.Writes> writes;
     private final WrongTime wrongTime;
     private final Supplier<Set<String>> outdatedViews;
 
@@ -48,10 +49,12 @@ final class StatusReporter {
             Generations generations,
             LagMeter lag,
             LagMeter loadLag,
+            Supplier<StatusApi.Writes> writes,
             Supplier<Set<String>> outdatedViews) {
         this.outdatedViews = outdatedViews;
         this.loadLag = loadLag;
         this.lag = lag;
+        this.writes = writes;
         this.term = term;
         this.roster = roster;
         this.generations = generations;
@@ -128,7 +131,8 @@ final class StatusReporter {
                 Stream.concat(
                                 FailingRows.in(term.ledger().latest(), catalog).stream(),
                                 term.sources().failingByTime(catalog).stream())
-                        .toList());
+                        .toList(),
+                Optional.of(writes.get()).filter(_ -> term.shape().featureLevel() >= 6));
     }
 
     private Stream<StatusApi.StaleViews> outdated(Catalog catalog) {

@@ -1,6 +1,6 @@
 package dev.shunt.coordinator.epoch;
 
-import static dev.shunt.coordinator.epoch.ReplayDebt.CONSOLIDATION;
+import static dev.shunt.coordinator.epoch.UnsavedWork.CONSOLIDATION;
 
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
@@ -10,6 +10,7 @@ import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.FillProgress;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.EpochWork;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.NodeId;
@@ -18,6 +19,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.SortedSet;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -37,18 +39,19 @@ final class Checkpointer {
     private final LeaderTerm term;
     private final Roster roster;
     private final GenerationWorkers workers;
-    private final ReplayDebt debt;
+    private final WriteWindow window;
     private final CatchUps catchUps;
     private final ScanWindow scanWindow;
     private final CheckpointCopies copies;
     private boolean saving;
     private boolean onOneHost;
     private boolean hasUnsavedStep;
-    /** The time that a replay would take, to the power of {@link #CONSOLIDATION}. */
+    /** The time that a replay would take, to the power of {@link UnsavedWork#CONSOLIDATION}. */
     private double unsavedWork;
 
     private int unsavedEpochs;
     private Duration cutAt;
+    private Duration nextLookAtCopies = Duration.ZERO;
     private Duration lastSave = Duration.ZERO;
     private Duration workedAt = Duration.ZERO;
     private double pressureAfterEpoch;
@@ -58,12 +61,12 @@ final class Checkpointer {
             LeaderTerm term,
             Roster roster,
             GenerationWorkers workers,
-            ReplayDebt debt,
+            WriteWindow window,
             CatchUps catchUps,
             ScanWindow scanWindow) {
         this.scanWindow = scanWindow;
         this.catchUps = catchUps;
-        this.debt = debt;
+        this.window = window;
         this.term = term;
         this.roster = roster;
         this.workers = workers;
@@ -130,13 +133,13 @@ final class Checkpointer {
         }
         boolean wanted = forOutputs
                 || hasUnsavedStep
-                || debt.wantsACheckpoint()
+                || window.wantsACheckpoint()
                 || progress.stream().anyMatch(FillProgress::finished)
                 || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
                 || pressure() >= PRESSURE_THAT_FORCES
                 || 3 * term.ledger().heldBytes() >= term.limits().backlogBytes()
                 || term.loop().since(cutAt).compareTo(LONGEST_GAP) >= 0;
-        return wanted && canBeDurable();
+        return wanted && copies.canBeDurable();
     }
 
     /** Runs {@code resume} when the shards have been cut, and the next epoch may start. */
@@ -147,7 +150,7 @@ final class Checkpointer {
         List<FillProgress> filled = progress;
         scanWindow.checkpointCut(term.loop().now());
         saving = true;
-        debt.cut();
+        window.checkpointCut();
         cutAt = term.loop().now();
         hasUnsavedStep = false;
         unsavedWork = 0;
@@ -182,13 +185,14 @@ final class Checkpointer {
                 filled.stream()
                         .map(each -> each.taking(saved.bytesByNode(each.migration())))
                         .toList(),
-                term.loop().wallMillis());
+                term.loop().wallMillis(),
+                Optional.of(window.prices()).filter(_ -> term.shape().featureLevel() >= EpochWork.LEVEL));
         workers.record(step, () -> {
             LOG.debug("{} took {} ms", checkpoint, term.loop().since(cutAt).toMillis());
             roster.saved(checkpoint.id(), holders);
             saving = false;
             scanWindow.checkpointRecorded(term.loop().now());
-            debt.recorded();
+            window.checkpointRecorded();
             HoldLimits.enforce(term, catchUps, saved);
             pressureAfterEpoch = 0;
             lastSave = term.loop().since(cutAt);
@@ -204,7 +208,11 @@ final class Checkpointer {
         }
     }
 
-    boolean canBeDurable() {
-        return copies.canBeDurable();
+    /** Finding out takes a look at every shard, and the nodes' reports change no more often than this is done. */
+    void tellWindowWhetherAnyIsPossible() {
+        if (term.loop().now().compareTo(nextLookAtCopies) >= 0) {
+            nextLookAtCopies = term.loop().now().plus(SHORT_WAIT);
+            window.checkpointsArePossible(copies.canBeDurable());
+        }
     }
 }

@@ -25,16 +25,16 @@ import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
 import dev.shunt.ledger.Twins;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.EpochWork;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -62,12 +62,9 @@ final class EpochDriver {
     private final Handover handover;
     private final ScanProgress scans;
     private final DataflowSender dataflows;
-    private final ReplayDebt debt;
+    private final WriteWindow window;
     private final LargeLoadFeed loadFeed;
     private final LostRows.Marks scanMarks;
-
-    /** The end of the log when the generation began. */
-    private final CommitPoint inherited;
 
     private EpochId epoch;
     private CommitPoint point;
@@ -78,9 +75,13 @@ final class EpochDriver {
     private Optional<Twins> twins = Optional.empty();
     private Duration writesTakenAt;
 
-    /** No write that is still to be computed is older, unless an epoch was full. */
-    private Duration uncomputedSince;
+    /** Present while an epoch runs. */
+    private Optional<Duration> epochStartedAt = Optional.empty();
 
+    /** The input of an epoch without writes, as it was when the demand for one was last asked. */
+    private Optional<Ledger.Work> idle = Optional.empty();
+
+    private EpochsWait waitsFor = EpochsWait.WORKERS;
     private boolean busy = true;
     private boolean caughtUp;
 
@@ -122,20 +123,16 @@ final class EpochDriver {
         this.roster = roster;
         this.workers = workers;
         this.pace = pace;
-        debt = new ReplayDebt(
-                () -> term.ledger().rowsAfter(term.state().checkpoint().point())
-                        <= term.limits().epochRows());
+        window = pace.window();
         scans = new ScanProgress(term, workers);
-        checkpoints = new Checkpointer(term, roster, workers, debt, catchUps, scans.window());
+        checkpoints = new Checkpointer(term, roster, workers, window, catchUps, scans.window());
         stamper = new Stamper(term);
         handover = new Handover(term.loop(), checkpoints, scans);
         dataflows = new DataflowSender(workers);
         loadFeed = new LargeLoadFeed(term, workers, pace);
         epoch = new EpochId(workers.generation().number(), 0);
         point = from.point();
-        inherited = term.ledger().committed();
         writesTakenAt = term.loop().now();
-        uncomputedSince = writesTakenAt;
     }
 
     GenerationWorkers workers() {
@@ -158,21 +155,6 @@ final class EpochDriver {
         return handover;
     }
 
-    /** Only a checkpoint lessens the debt, so nobody waits while none can be taken. */
-    boolean holdsWriters() {
-        return caughtUp && debt.holdsWriters(timeForWaitingWrites(), term.loop().now()) && checkpoints.canBeDurable();
-    }
-
-    boolean owesALongReplay() {
-        return debt.isTooHigh(timeForWaitingWrites()) && (!caughtUp || checkpoints.canBeDurable());
-    }
-
-    boolean isOverdue() {
-        return pace.isOverdue(
-                term.ledger().rowsAfter(point) - term.ledger().unpublishedFiledRows(),
-                term.loop().since(uncomputedSince));
-    }
-
     boolean hasBuilt(RunningMigration running) {
         return builds.stream().anyMatch(build -> build.isOf(running) && !build.hasWorkLeft());
     }
@@ -183,65 +165,84 @@ final class EpochDriver {
                 .allMatch(running -> running.progress().finished());
     }
 
-    /** A large load is computed out of the way of other writes, and must not count against them. */
-    private Duration timeForWaitingWrites() {
-        return term.ledger().hasUnpublishedLargeLoad()
-                ? Duration.ZERO
-                : pace.timeFor(term.ledger().rowsAfter(point) + pace.window().appendingRows());
-    }
-
     boolean checkpointsKeepUp() {
         return scans.window().checkpointsKeepUp(term.loop().now());
     }
 
+    /** The nodes tell with each probe what the running epoch has cost them. */
+    private EpochCost costSoFar(Duration took) {
+        return EpochCost.of(
+                took,
+                workers.nodes().stream()
+                        .map(roster.reports()::get)
+                        .filter(Objects::nonNull)
+                        .map(ToWorker.Report::work)
+                        .filter(work -> work.map(some -> some.epoch().equals(epoch))
+                                .orElse(term.shape().featureLevel() < EpochWork.LEVEL))
+                        .toList());
+    }
+
     void review(boolean urgent) {
+        checkpoints.tellWindowWhetherAnyIsPossible();
+        epochStartedAt.ifPresent(at -> window.epochHasCost(costSoFar(term.loop().since(at))));
         if (caughtUp) {
             loadFeed.review(point);
         }
-        if (busy || loadFeed.isFeeding()) {
-            return;
+        NextStep step = NextStep.of(state(), () -> demand(urgent));
+        waitsFor = EpochsWait.WORKERS;
+        switch (step) {
+            case NextStep.Wait(EpochsWait reason) -> waitsFor = reason;
+            case NextStep.CutCheckpoint _ -> stampOrCut();
+            case NextStep.RunWrites _ -> runWrites();
+            case NextStep.RunBackfills _ ->
+                run(idle.orElseThrow(), handover.amend(fills.orElseThrow().order()), true);
+            case NextStep.RunEmpty _ -> run(idle.orElseThrow(), BuildOrder.NONE, true);
         }
-        boolean paused = caughtUp && handover.pausesEpochs(hasBuildWork());
-        if (epoch.number() > 0 && checkpoints.isDue(stamper.wantsACheckpoint())) {
-            if (scans.isLogged()) {
-                stampOrCut();
-            }
-            return;
+    }
+
+    EpochsWait waitsFor() {
+        return waitsFor;
+    }
+
+    private NextStep.State state() {
+        boolean between = !busy && !loadFeed.isFeeding();
+        boolean handsOver = between && caughtUp && handover.pausesEpochs(hasBuildWork());
+        return new NextStep.State(
+                busy,
+                loadFeed.isFeeding(),
+                between && epoch.number() > 0 && checkpoints.isDue(stamper.wantsACheckpoint()),
+                scans.isLogged(),
+                handsOver,
+                checkpoints.pressure() >= 1,
+                checkpoints.isWorthWaitingFor());
+    }
+
+    private NextStep.Demand demand(boolean urgent) {
+        idle = workOfUpTo(0);
+        if (idle.isEmpty()) {
+            return new NextStep.Demand(NextStep.Writes.NOT_DUE, false, false);
         }
-        if (paused || checkpoints.pressure() >= 1 || checkpoints.isWorthWaitingFor()) {
-            return;
+        enter(idle.get());
+        NextStep.Writes writes = NextStep.Writes.NOT_DUE;
+        if (hasWrites() && areWritesDue(urgent)) {
+            writes = leavesAGap() ? NextStep.Writes.IN_A_GAP : NextStep.Writes.DUE;
         }
-        workOfUpTo(0).ifPresent(idle -> {
-            enter(idle);
-            // An epoch of writes does as much for the backfills, so they get one of their own only while none is due.
-            boolean wouldBeDue = hasWrites() && areWritesDue(urgent);
-            boolean inGap = wouldBeDue && leavesAGap();
-            boolean writesAreDue = wouldBeDue && !inGap;
-            if (!writesAreDue
-                    && hasBackfillsLeft()
-                    && (handover.needsEpoch() || fills.orElseThrow().needsEpoch())) {
-                run(idle, handover.amend(fills.orElseThrow().order()), true);
-            } else if (writesAreDue
-                    || isRedefined()
-                    || stamper.wantsAnEpoch()
-                    || (isNotBuilding() && checkpoints.wantsAnEmptyEpoch())) {
-                if (inGap) {
-                    run(idle, BuildOrder.NONE, true);
-                } else {
-                    runWrites();
-                }
-            }
-        });
+        return new NextStep.Demand(
+                writes,
+                writes != NextStep.Writes.DUE
+                        && hasBackfillsLeft()
+                        && (handover.needsEpoch() || fills.orElseThrow().needsEpoch()),
+                isRedefined() || stamper.wantsAnEpoch() || (isNotBuilding() && checkpoints.wantsAnEmptyEpoch()));
     }
 
     private void stampOrCut() {
-        Optional<Ledger.Work> idle = stamper.hasStampToGive() && !unsent
+        Optional<Ledger.Work> stamping = stamper.hasStampToGive() && !unsent
                 ? workOfUpTo(0)
                         .filter(work -> stage.equals(Optional.of(Stage.of(work.journal(), work.setAside())))
                                 && twins.equals(work.twins()))
                 : Optional.empty();
-        if (idle.isPresent()) {
-            run(idle.get(), BuildOrder.NONE, true, Optional.of(stamper.take(epoch.generation())));
+        if (stamping.isPresent()) {
+            run(stamping.get(), BuildOrder.NONE, true, Optional.of(stamper.take(epoch.generation())));
         } else {
             busy = true;
             stamper.cut();
@@ -283,7 +284,7 @@ final class EpochDriver {
                 || (wantsToFill() && builds.stream().anyMatch(build -> build.awaitsWritesAfter(point)))
                 || ((hasGatheredEnough() || areLoadsDue())
                         && !(hasBackfillsLeft() && fills.orElseThrow().wantsAGap()))
-                || term.ledger().unpublishedRows() >= pace.epochRows();
+                || window.hasAFullEpoch();
     }
 
     private boolean hasGatheredEnough() {
@@ -299,14 +300,10 @@ final class EpochDriver {
     private void runWrites() {
         writesTakenAt = term.loop().now();
         gap.close(writesTakenAt);
-        workOfUpTo(
-                        caughtUp
-                                ? pace.rowsToTake(term.ledger().rowsAfter(point))
-                                : term.limits().epochRows())
-                .ifPresent(work -> {
-                    enter(work);
-                    run(work, wantsToFill() ? handover.amend(fills.orElseThrow().order()) : BuildOrder.NONE, false);
-                });
+        workOfUpTo(term.limits().epochRows()).ifPresent(work -> {
+            enter(work);
+            run(work, wantsToFill() ? handover.amend(fills.orElseThrow().order()) : BuildOrder.NONE, false);
+        });
     }
 
     private boolean hasWrites() {
@@ -322,14 +319,9 @@ final class EpochDriver {
         return work;
     }
 
-    /** The writes that have waited through a failover do not wait for those that came after it too. */
     private CommitPoint latestEnd() {
-        var ends = new ArrayList<>(List.of(failures.latestEndAfter(point)));
-        pace.window().endBeforeUntried(point).ifPresent(ends::add);
-        if (!point.covers(inherited)) {
-            ends.add(inherited);
-        }
-        return Collections.min(ends);
+        CommitPoint end = failures.latestEndAfter(point);
+        return window.latestEndAfter(point).filter(end::covers).orElse(end);
     }
 
     /** Migration work waits during recovery, and while memory is short. */
@@ -355,6 +347,7 @@ final class EpochDriver {
         fills.ifPresent(driver -> driver.epochStarted(order));
         scans.epochStarted(order);
         Duration startedAt = term.loop().now();
+        epochStartedAt = Optional.of(startedAt);
         epoch = epoch.next();
         failures.epochStarted(
                 point,
@@ -363,21 +356,27 @@ final class EpochDriver {
         loadFeed.taken(work.writes());
         Optional<Supplier<byte[]>> dataflow =
                 unsent || !twins.equals(work.twins()) ? Optional.of(dataflows.send(work.dataflow())) : Optional.empty();
+        window.epochStarted(work.writes().end(), dataflow.isPresent());
         unsent = false;
         twins = work.twins();
         served = heldBy(work.journal());
         Consumer<List<EpochReport>> done = reports -> {
             Duration took = term.loop().since(startedAt);
+            EpochCost cost =
+                    EpochCost.of(took, reports.stream().map(EpochReport::work).toList());
+            epochStartedAt = Optional.empty();
             LOG.debug(
-                    "{}: {} writes, {} rows changed, {} attached, {} ms",
+                    "{}: {} writes, {} rows changed, {} attached, {} ms, {} busy, {} of work",
                     epoch,
                     work.writes().rows(),
                     reports.stream()
                             .mapToLong(report -> report.outcome().rowsChanged())
                             .sum(),
                     order.agreed().computed().size(),
-                    took.toMillis());
-            measure(took, work.writes(), forFills, reports);
+                    took.toMillis(),
+                    Math.round(1000 * cost.busySeconds()),
+                    Math.round(1000 * cost.workSeconds()));
+            measure(took, cost, work.writes(), forFills, reports);
             finish(work, reports);
         };
         FileCopies copies = roster.files();
@@ -404,11 +403,7 @@ final class EpochDriver {
                 writes.endsTransaction() ? writes.end() : term.ledger().committed();
         return WorkLimit.of(writes.rows(), term.limits().fanOutEntries())
                 .allowing(failures.allowances()
-                        .grant(
-                                pace.window()
-                                        .untriedBetween(point, end, term.loop().now()),
-                                writes.end(),
-                                !caughtUp));
+                        .grant(window.untriedBetween(point, end, term.loop().now()), writes.end(), !caughtUp));
     }
 
     /** Turns to the journal's dataflow, which the next epoch brings to the workers. */
@@ -421,6 +416,7 @@ final class EpochDriver {
         boolean sameBuilds = stage.map(Stage::filling).equals(next.map(Stage::filling));
         if (stage.isPresent()) {
             pace.loads().forget();
+            window.keepOnly(work.dataflow().storesById()::containsKey);
         }
         stage = next;
         unsent = true;
@@ -444,7 +440,6 @@ final class EpochDriver {
     private void finish(Ledger.Work work, List<EpochReport> reports) {
         Stretch writes = work.writes();
         point = writes.end();
-        uncomputedSince = writesTakenAt;
         this.failures.epochEnded();
         busy = false;
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
@@ -515,7 +510,7 @@ final class EpochDriver {
                 .dueAt(countdown.dueAtMillis(term.loop().wallMillis()));
     }
 
-    private void measure(Duration took, Stretch writes, boolean forFills, List<EpochReport> reports) {
+    private void measure(Duration took, EpochCost cost, Stretch writes, boolean forFills, List<EpochReport> reports) {
         checkpoints.worked(
                 took,
                 forFills,
@@ -527,9 +522,9 @@ final class EpochDriver {
             scans.window().stepFinished();
         }
         if (!forFills) {
-            debt.computed(took, pace.timeFor(writes.rows() - writes.largeLoadRows()));
-            pace.observe(took, writes);
+            pace.observe(took, cost, writes);
         }
+        window.epochEnded(writes, cost);
         if (caughtUp && fills.isEmpty() && !writes.includesLoad()) {
             pace.meter()
                     .countEpoch(

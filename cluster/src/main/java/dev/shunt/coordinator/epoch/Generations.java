@@ -202,17 +202,13 @@ public final class Generations {
         return catchUps;
     }
 
-    /** Whether more writes would show too late, or make a failover take too long. */
-    public boolean holdsWriters() {
-        return running.filter(EpochDriver::isOverdue).isPresent()
-                || running.filter(EpochDriver::holdsWriters).isPresent();
+    public EpochsWait epochsWaitFor() {
+        return running.map(EpochDriver::waitsFor).orElse(EpochsWait.GENERATION);
     }
 
-    /** Whether a change of leaders would take long: one that is under way, is planned, or that a fault would bring now. */
-    public boolean risksALongPause() {
-        return running.map(
-                        driver -> driver.owesALongReplay() || driver.handover().expectsALongPause())
-                .orElse(predecessor.isEmpty());
+    /** Whether a planned change of leaders would take so long that writes might not show in time. */
+    public boolean expectsASlowHandover() {
+        return running.filter(driver -> driver.handover().expectsALongPause()).isPresent();
     }
 
     /** Whether its backfills are done, though perhaps no checkpoint holds that yet. */
@@ -236,6 +232,7 @@ public final class Generations {
             driver.workers().fail("it has handed over");
             var _ = failures.generationEnded(driver.workers());
             running = Optional.empty();
+            pace.window().generationEnded();
             predecessorServesUntil = term.loop().now().plus(PREDECESSOR_SERVES_FOR);
         }
     }
@@ -288,6 +285,7 @@ public final class Generations {
         workers.fail(reason);
         workers.diskShortage().ifPresent(fullDisks::generationEnded);
         running = Optional.empty();
+        pace.window().generationEnded();
         predecessorServesUntil = term.loop().now();
         starting = true;
         term.afterwards(

@@ -14,7 +14,7 @@ final class Handover {
     /** By which a pause may outlast what was allowed, before the epochs go on instead. */
     private static final Duration OVERRUN = Duration.ofMillis(500);
 
-    private static final Duration LONG_PAUSE = Duration.ofSeconds(1);
+    private static final Duration LONG_PAUSE = Duration.ofSeconds(2);
 
     private final EventLoop loop;
     private final Checkpointer checkpoints;

@@ -105,17 +105,15 @@ public final class LoadPace {
         largeLoadBegins();
     }
 
-    /** {@code took} is the time of the epoch that is put down to its loads. */
-    void observe(Duration took, Stretch writes) {
-        if (!part.isProbe(writes.largeLoadRows())) {
-            // A short epoch is mostly fixed cost, so it can show only that rows are cheaper than was thought.
-            boolean brief = took.compareTo(PartSize.TARGET) < 0;
-            rowsByTables(writes)
-                    .forEach((tables, rows) -> rowsPerSecond.merge(
-                            tables, rows / seconds(took), (known, now) -> brief ? Math.max(known, now) : now));
-        }
+    /** {@code cost} is the part of the epoch's that is put down to its loads. */
+    void observe(EpochCost cost, Stretch writes) {
+        // A short epoch is mostly fixed cost, so it can show only that rows are cheaper than was thought.
+        boolean brief = cost.seconds() < PartSize.TARGET_SECONDS;
+        rowsByTables(writes)
+                .forEach((tables, rows) -> rowsPerSecond.merge(
+                        tables, rows / cost.seconds(), (known, now) -> brief ? Math.max(known, now) : now));
         if (writes.largeLoadRows() > 0) {
-            part.observe(writes.largeLoadRows(), seconds(took));
+            part.observe(writes.largeLoadRows(), cost);
         }
     }
 

@@ -22,6 +22,13 @@ public record WriteSize(SortedMap<StoreId, Long> rows) {
         return new WriteSize(rows);
     }
 
+    /** Without the rows in files. */
+    static WriteSize loggedIn(List<Portion> writes) {
+        return writes.stream()
+                .map(write -> new WriteSize(rowsIn(write.changes())))
+                .reduce(NONE, WriteSize::plus);
+    }
+
     /** For each of the tables that these have written, half the rows of the largest. Files may be of any table. */
     static List<WriteSize> halfOfTheLargest(List<Portion> writes, Collection<StoreId> tables) {
         SortedMap<StoreId, Long> most = noRows();
@@ -37,6 +44,10 @@ public record WriteSize(SortedMap<StoreId, Long> rows) {
                     return new WriteSize(half);
                 })
                 .toList();
+    }
+
+    long total() {
+        return rows.values().stream().mapToLong(Long::longValue).sum();
     }
 
     /** Whether it has at least as many rows of any one table. */

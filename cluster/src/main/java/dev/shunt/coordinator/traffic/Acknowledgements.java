@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.traffic;
 
+import dev.shunt.coordinator.epoch.Slowdown;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
@@ -9,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /**
@@ -27,13 +29,13 @@ final class Acknowledgements {
             CommitPoint point, boolean isLoad, Optional<Duration> deadline, CompletableFuture<WriteResult> answer) {}
 
     private final LeaderTerm term;
-    private final Predicate<CommitPoint> showsInTime;
+    private final Function<CommitPoint, Optional<Slowdown>> doubts;
     private final List<Withheld> withheld = new ArrayList<>();
     private CommitPoint promised;
     private Optional<Duration> writerSeenAt = Optional.empty();
 
-    Acknowledgements(LeaderTerm term, Predicate<CommitPoint> showsInTime) {
-        this.showsInTime = showsInTime;
+    Acknowledgements(LeaderTerm term, Function<CommitPoint, Optional<Slowdown>> doubts) {
+        this.doubts = doubts;
         this.term = term;
         promised = term.ledger().committed();
     }
@@ -78,6 +80,11 @@ final class Acknowledgements {
         return !withheld.isEmpty();
     }
 
+    /** Why the oldest answer waits, unless that is only for the sake of bulk loads. */
+    Optional<Slowdown> oldestWithheld() {
+        return withheld.stream().findFirst().map(Withheld::point).flatMap(doubts);
+    }
+
     void sendThoseDue() {
         if (!withheld.isEmpty()) {
             CommitPoint shown = term.ledger().latest().point();
@@ -92,7 +99,7 @@ final class Acknowledgements {
     private boolean mayGoUnseen(Withheld acknowledgement, Duration now) {
         return acknowledgement
                 .deadline
-                .filter(deadline -> showsInTime.test(acknowledgement.point) || now.compareTo(deadline) >= 0)
+                .filter(deadline -> doubts.apply(acknowledgement.point).isEmpty() || now.compareTo(deadline) >= 0)
                 .isPresent();
     }
 

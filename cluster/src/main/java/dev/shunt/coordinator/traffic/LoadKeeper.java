@@ -140,7 +140,9 @@ public final class LoadKeeper {
                 term.state().generation().leaders().stream()
                         .map(leader -> holders.computeIfAbsent(leader, _ -> holdersFor(leader, usable)))
                         .toList(),
-                Math.min(term.limits().epochRows(), Math.max(pace.epochRows() / 2, LEAST_FILE_ROWS * usable.size())),
+                Math.min(
+                        term.limits().epochRows(),
+                        Math.max(pace.window().rowsOfAFullEpoch() / 2, LEAST_FILE_ROWS * usable.size())),
                 readToWriteAt
                         .filter(at -> term.loop().since(at).compareTo(HASHES_WANTED_FOR) < 0)
                         .isPresent(),

@@ -1,7 +1,9 @@
 package dev.shunt.coordinator.traffic;
 
+import dev.shunt.admin.StatusApi;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
+import dev.shunt.coordinator.epoch.Slowdown;
 import dev.shunt.coordinator.epoch.WriteSize;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
@@ -26,6 +28,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -37,9 +40,6 @@ public final class WriteIntake {
     /** Two keep the disk busy. More would only make the batches smaller. */
     private static final int ENTRIES_IN_FLIGHT = 2;
 
-    /** An entry can hold many epochs of costly rows, so whether there is room is asked again as it fills. */
-    private static final int CHECKS_PER_EPOCH = 20;
-
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(2);
     /** A gateway gives up 12 s after its last answer, and a failover must still fit in. */
     private static final Duration LONGEST_FURTHER_WAIT = Duration.ofSeconds(5);
@@ -49,9 +49,6 @@ public final class WriteIntake {
 
     /** Its writer may have waited through an election already. */
     private static final Duration LONGEST_WITHHELD_IN_RECOVERY = Duration.ofSeconds(1);
-
-    /** After this, a write is not kept out by the rows of other tables. */
-    private static final Duration LONGEST_BEHIND_OTHERS = Duration.ofMillis(6_500);
 
     private static final Duration PLACE_KEPT_FOR = Duration.ofMinutes(2);
     private static final Duration ABANDON_AFTER = Duration.ofSeconds(20);
@@ -114,7 +111,7 @@ public final class WriteIntake {
     private long bytesInFlight;
     private long filedRowsInFlight;
     private boolean loadsWait;
-    private boolean risksALongPause;
+    private Optional<Slowdown> keptOutBy = Optional.empty();
 
     public WriteIntake(LeaderTerm term, Roster roster, Pace pace, Generations generations, LoadKeeper loads) {
         this.generations = generations;
@@ -124,7 +121,7 @@ public final class WriteIntake {
         copies = new LoadCopies(term, roster, loads);
         lockedKeys = new LockedKeys(term, roster);
         followedTables = new FollowedTables(term);
-        acknowledgements = new Acknowledgements(term, point -> pace.window().showsInTime(point) && !risksALongPause);
+        acknowledgements = new Acknowledgements(term, this::againstAnswering);
         endings = new EndingMigrations(term, generations);
     }
 
@@ -204,17 +201,22 @@ public final class WriteIntake {
 
     public void review() {
         Publication latest = term.ledger().latest();
-        pace.window().published(latest.point(), latest.version(), term.loop().now());
-        risksALongPause = generations.risksALongPause();
+        pace.window()
+                .published(
+                        latest.point(), latest.epoch().generation(), term.loop().now());
         acknowledgements.sendThoseDue();
         send();
-        if (!queue.stream().allMatch(waiting -> isDeferred(waiting) || isBeyondWindow(waiting))
-                && !term.ledger().hasLargeLoad()) {
+        if (!queue.stream().allMatch(this::isDeferred) && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
         if (generations.isServing()
                 && term.ledger().unpublishedFiledRows() == 0
-                && (pace.window().isLate(term.loop().now()) || (!queue.isEmpty() && areShardsBehind()))) {
+                && (pace.window().isStalled(term.loop().now())
+                        || (!queue.isEmpty()
+                                && pace.window()
+                                        .fill(term.loop().now())
+                                        .againstTaking()
+                                        .isPresent()))) {
             heldFor = heldFor.plus(term.loop().since(reviewedAt));
         }
         copies.forgetClosedLoads();
@@ -227,10 +229,24 @@ public final class WriteIntake {
         return heldFor;
     }
 
-    private boolean areShardsBehind() {
-        return term.ledger().unpublishedRows() + pace.window().appendingRows() - largeLoadRows()
-                        >= pace.unpublishedRows(generations.readable().isEmpty())
-                || generations.holdsWriters();
+    public StatusApi.Writes status() {
+        return new StatusApi.Writes(
+                pace.window().fill(term.loop().now()).share(),
+                keptOutBy
+                        .filter(_ -> !queue.isEmpty())
+                        .or(acknowledgements::oldestWithheld)
+                        .map(reason -> new StatusApi.Slowed(wordFor(reason), reason.explanation())),
+                wordFor(generations.epochsWaitFor()));
+    }
+
+    private static String wordFor(Enum<?> reason) {
+        return reason.name().toLowerCase(Locale.ROOT);
+    }
+
+    private Optional<Slowdown> againstAnswering(CommitPoint point) {
+        return pace.window()
+                .againstAnswering(point, term.loop().now())
+                .or(() -> Optional.of(Slowdown.SLOW_HANDOVER).filter(_ -> generations.expectsASlowHandover()));
     }
 
     private void turnAwayOverdue() {
@@ -345,12 +361,11 @@ public final class WriteIntake {
 
     /** Adds to {@code cleared} those of the batch that lie within the bounds of a large load and meet none of its keys. */
     private List<Waiting> nextBatch(List<Step.Cleared> cleared) {
-        boolean behind = areShardsBehind();
         boolean diskFull = roster.isDiskFull(0);
         long held = term.ledger().heldBytes() + bytesInFlight;
         long filedRows = 0;
         long size = 0;
-        long uncheckedRows = 0;
+        keptOutBy = Optional.empty();
         loadsWait = false;
         var batch = new ArrayList<Waiting>();
         for (Iterator<Waiting> all = queue.iterator(); size < ENTRY_BYTES && all.hasNext() && !isLoading(filedRows); ) {
@@ -358,8 +373,7 @@ public final class WriteIntake {
             if (!copies.areKnown(next.part)
                     || !next.isLeased.getAsBoolean()
                     || isHeldBackByLargeLoad(next)
-                    || isDeferred(next)
-                    || isBeyondWindow(next)) {
+                    || isDeferred(next)) {
                 continue;
             }
             Optional<List<Step.Cleared>> clearance = lockedKeys.clear(next.part);
@@ -372,14 +386,16 @@ public final class WriteIntake {
                 loadsWait = true;
                 continue;
             }
-            if (!next.admitted
-                    && (diskFull
-                            || (behind && !hasWaitedLong(next))
-                            || held + next.reservation() > term.limits().backlogBytes())) {
-                break;
-            }
-            if (!next.admitted && behind && !pace.window().hasRoomFor(next.size)) {
-                continue;
+            switch (admissionOf(next, diskFull, held)) {
+                case Admission.Take _ -> {}
+                case Admission.Wait(Slowdown reason) -> {
+                    keptOutBy = Optional.of(reason);
+                    return batch;
+                }
+                case Admission.LetOthersPass(Slowdown reason) -> {
+                    keptOutBy = Optional.of(reason);
+                    continue;
+                }
             }
             // An entry has one size from which its loads are large.
             boolean alone = next.part.load().filter(this::isLarge).isPresent();
@@ -391,11 +407,6 @@ public final class WriteIntake {
             size += next.part.size();
             batch.add(next);
             pace.window().appending(next.logged());
-            uncheckedRows += next.part.changes().rows();
-            if (uncheckedRows >= pace.epochRows() / CHECKS_PER_EPOCH) {
-                uncheckedRows = 0;
-                behind = areShardsBehind();
-            }
             next.part.load().ifPresent(taken -> pace.loads().expect(taken, alone));
             cleared.addAll(clearance.get());
             all.remove();
@@ -406,16 +417,19 @@ public final class WriteIntake {
         return batch;
     }
 
-    /** A load has its own room, as it can be computed in parts. */
-    private boolean isBeyondWindow(Waiting waiting) {
-        return !waiting.admitted
-                && waiting.part.load().isEmpty()
-                && !pace.window().admits(waiting.size);
-    }
-
-    private boolean hasWaitedLong(Waiting waiting) {
-        return waiting.part.load().isEmpty()
-                && term.loop().since(waiting.firstCame).compareTo(LONGEST_BEHIND_OTHERS) >= 0;
+    private Admission admissionOf(Waiting waiting, boolean diskFull, long heldBytes) {
+        Duration now = term.loop().now();
+        return Admission.of(
+                new Admission.Write(
+                        waiting.admitted,
+                        waiting.part.load().isPresent(),
+                        waiting.reservation(),
+                        now.minus(waiting.firstCame),
+                        pace.window().hasRoomBesideItsOwnTables(waiting.size)),
+                new Admission.Room(
+                        diskFull,
+                        term.limits().backlogBytes() - heldBytes,
+                        pace.window().fill(now)));
     }
 
     /** Others wait for a transaction that has been admitted, and for a load that has reserved its place. */
@@ -562,7 +576,7 @@ public final class WriteIntake {
         if (wasIdle
                 || term.hasEnded()
                 || term.ledger().hasLargeLoad()
-                || term.ledger().unpublishedRows() >= pace.epochRows()
+                || pace.window().hasAFullEpoch()
                 || parts.stream().anyMatch(part -> part.load().isPresent())) {
             term.wake();
         } else {
@@ -596,6 +610,6 @@ public final class WriteIntake {
 
     /** A write that came in behind these rows would be acknowledged long before it could be seen. */
     private boolean isLoading(long moreFiledRows) {
-        return wholeLoadRows() + moreFiledRows >= pace.unpublishedRows(false);
+        return wholeLoadRows() + moreFiledRows >= 2 * pace.window().rowsOfAFullEpoch();
     }
 }

@@ -63,7 +63,7 @@ class WriteIntakeTest {
         var answer = new CompletableFuture<WriteResult>();
         term.end();
 
-        new Acknowledgements(term, _ -> true)
+        new Acknowledgements(term, _ -> Optional.empty())
                 .sendOrWithhold(new CommitPoint(1), true, limits.loadedRows(), false, Duration.ZERO, answer);
 
         assertThat(answer).isCompletedExceptionally();

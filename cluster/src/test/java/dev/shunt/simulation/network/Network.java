@@ -3,6 +3,7 @@ package dev.shunt.simulation.network;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Weather;
 import dev.shunt.simulation.world.World;
@@ -41,7 +42,8 @@ public final class Network {
     private final Map<Route, Long> carried = new HashMap<>();
     private final List<Runnable> heldUp = new ArrayList<>();
     private final Map<String, Duration> stalledUntil = new HashMap<>();
-    private BiFunction<NodeId, Object, Duration> cost = (_, _) -> Duration.ZERO;
+    private Function<Object, Duration> cost = _ -> Duration.ZERO;
+    private BiFunction<NodeId, ToWorker.RunEpoch, SimulatedWork.Charge> work = (_, _) -> SimulatedWork.Charge.NONE;
 
     public Network(World world, Supplier<Weather> weather) {
         this.world = world;
@@ -105,14 +107,19 @@ public final class Network {
         inbound.computeIfAbsent(node, _ -> new Pipe(world)).setRate(bytesPerSecond);
     }
 
-    /** From now on each request takes this much longer to carry out. */
-    public void chargeFor(Function<Object, Duration> work) {
-        chargeEachNodeFor((_, request) -> work.apply(request));
+    /** From now on each request takes this much longer to answer, which no node counts as work. It replaces all earlier charges. */
+    public void chargeFor(Function<Object, Duration> wait) {
+        cost = wait;
+        work = (_, _) -> SimulatedWork.Charge.NONE;
     }
 
-    /** The same, by the node that receives the request. */
-    public void chargeEachNodeFor(BiFunction<NodeId, Object, Duration> work) {
-        cost = work;
+    /** From now on each node also computes for so long in each epoch, and measures that. */
+    public void chargeWork(Function<ToWorker.RunEpoch, Duration> time) {
+        chargeEachNodeWork((_, epoch) -> new SimulatedWork.Charge(time.apply(epoch), 1));
+    }
+
+    public void chargeEachNodeWork(BiFunction<NodeId, ToWorker.RunEpoch, SimulatedWork.Charge> charge) {
+        work = charge;
     }
 
     /** Its requests are not handled before that much time has passed. */
@@ -126,8 +133,12 @@ public final class Network {
         return left.isNegative() ? Duration.ZERO : left;
     }
 
-    Duration costOf(NodeId receiver, Object request) {
-        return cost.apply(receiver, request);
+    Duration costOf(Object request) {
+        return cost.apply(request);
+    }
+
+    SimulatedWork.Charge workOf(NodeId node, ToWorker.RunEpoch epoch) {
+        return work.apply(node, epoch);
     }
 
     public void heal() {

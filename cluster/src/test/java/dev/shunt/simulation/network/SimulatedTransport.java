@@ -39,6 +39,7 @@ public final class SimulatedTransport implements Transport {
 
     private final World world;
     private final Network network;
+    private final SimulatedWork work;
     private final NodeProcess process;
     private final boolean encoding;
     private final EventLoop thread;
@@ -48,6 +49,7 @@ public final class SimulatedTransport implements Transport {
     SimulatedTransport(World world, Network network, NodeProcess process, boolean encoding) {
         this.world = world;
         this.network = network;
+        work = new SimulatedWork(world);
         this.process = process;
         this.encoding = encoding;
         thread = process.newThread();
@@ -117,16 +119,22 @@ public final class SimulatedTransport implements Transport {
     /** Gives a request to its handler, as if it had just come in. */
     @SuppressWarnings("unchecked") // An endpoint's name stands for its types.
     public <Q, R> void receive(NodeId from, Endpoint<Q, R> endpoint, Q request, BiConsumer<R, Throwable> answer) {
-        thread.schedule(network.delayOf(endpoint), () -> {
+        Duration computing =
+                request instanceof ToWorker.RunEpoch epoch ? work.begin(network.workOf(self(), epoch)) : Duration.ZERO;
+        thread.schedule(network.delayOf(endpoint).plus(computing), () -> {
             CompletableFuture<R> reply = ((Handler<Q, R>) handlers.get(endpoint.name())).handle(from, request);
             world.tell(observer -> observer.handling(process, request, reply));
-            Duration cost = network.costOf(self(), request);
+            Duration cost = network.costOf(request);
             Executor later = task -> thread.schedule(cost, task);
             thread.await(
                     cost.isZero() ? reply : reply.thenApplyAsync(result -> result, later),
                     result -> answer.accept(copy(endpoint.reply(), result), null),
                     failure -> answer.accept(null, asSent(endpoint, failure)));
         });
+    }
+
+    public SimulatedWork work() {
+        return work;
     }
 
     void meet(Set<NodeId> nodes) {

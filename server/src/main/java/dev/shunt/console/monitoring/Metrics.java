@@ -116,6 +116,14 @@ public final class Metrics {
         sheet.counter("epochs", "Epochs computed in this generation.", flow.epoch());
         sheet.gauge("epoch_duration_seconds", "What the last few epochs of writes took.", flow.epochSeconds());
         sheet.counter("checkpoints", "Checkpoints recorded.", vitals.status().checkpoint());
+        vitals.status().writes().ifPresent(this::writes);
+    }
+
+    private void writes(StatusApi.Writes writes) {
+        sheet.gauge(
+                "write_window_ratio", "How full the write window is. From 1 on, writers wait.", writes.windowShare());
+        sheet.each(writes.slowed().stream().toList(), slowed -> Labels.of("reason", slowed.reason()))
+                .gauge("writers_slowed", "Present while writers wait, with the reason.", _ -> 1);
     }
 
     private void views(StatusApi.Status status, Catalog catalog) {

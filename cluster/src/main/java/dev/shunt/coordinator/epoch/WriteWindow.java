@@ -1,0 +1,305 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.Stretch;
+import dev.shunt.protocol.RowPrice;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Holds the writes that no checkpoint has yet, in the seconds of work that the workers measure for such rows. Time at barriers is not in
+ * it, as fewer rows would not shorten that. A write moves from waiting to running to unsaved, and leaves with a recorded checkpoint.
+ * {@link WindowFill} has the limits. See journal/write-window.md.
+ */
+public final class WriteWindow {
+    /** Less work than this in an epoch says nothing about the prices. */
+    private static final double TELLING_SECONDS = 0.25;
+
+    /** An epoch that fills caches or compiles a dataflow may cost so many times the usual. */
+    private static final double TIMES_WHEN_COLD = 3;
+
+    private static final long FIRST_EPOCH_ROWS = 100_000;
+
+    private record Write(CommitPoint point, WriteSize size) {}
+
+    private final long mostEpochRows;
+    private final RowPrices prices;
+    private final UntriedWrites untried;
+    private final Stalls stalls = new Stalls();
+
+    private final Deque<WriteSize> onTheirWay = new ArrayDeque<>();
+    private final Deque<Write> waiting = new ArrayDeque<>();
+    private final Deque<Write> running = new ArrayDeque<>();
+
+    /** With those on their way. */
+    private final PendingRows waitingRows = new PendingRows();
+
+    private final PendingRows runningRows = new PendingRows();
+    private UnsavedWork beingSaved = UnsavedWork.NONE;
+    private UnsavedWork sinceCut = UnsavedWork.NONE;
+
+    private CommitPoint newest = CommitPoint.START;
+    private CommitPoint taken = CommitPoint.START;
+
+    /** The furthest that any generation has come. */
+    private CommitPoint computed = CommitPoint.START;
+
+    private CommitPoint beforeRecovery = CommitPoint.START;
+
+    /** A transaction may take several epochs. These are of all since the last that ended one. */
+    private double endedWorkSeconds;
+
+    private double runningWorkSeconds;
+    private long fullEpochRows = FIRST_EPOCH_ROWS;
+    private boolean cold;
+    private boolean replaying = true;
+    private boolean recovering = true;
+    private boolean canBeSaved = true;
+    private Optional<Duration> fullSince = Optional.empty();
+
+    WriteWindow(long mostEpochRows, List<RowPrice> known) {
+        this.mostEpochRows = mostEpochRows;
+        prices = new RowPrices(mostEpochRows, known);
+        untried = new UntriedWrites(prices);
+    }
+
+    /** For a new coordinator: what its predecessors committed up to a point, and no checkpoint holds. */
+    void inherit(CommitPoint point, WriteSize size) {
+        sinceCut = UnsavedWork.inUsualEpochs(size.total(), secondsFor(size));
+        newest = point;
+        computed = point;
+        beforeRecovery = point;
+    }
+
+    public WindowFill fill(Duration now) {
+        double expected = prices.secondsFor(runningRows.byTable());
+        UnsavedWork unsaved = beingSaved.plus(sinceCut);
+        double overrun = overrun();
+        UnsavedWork current = UnsavedWork.of(runningRows.total(), overrun * expected);
+        UnsavedWork next = UnsavedWork.of(waitingRows.total(), overrun * prices.secondsFor(waitingRows.byTable()));
+        return new WindowFill(
+                inEpochs(current),
+                inEpochs(next),
+                canBeSaved ? unsaved.plus(current).plus(next).secondsToReplay(mostEpochRows) : 0,
+                fullSince.map(now::minus).orElse(Duration.ZERO),
+                recovering);
+    }
+
+    /** Why a committed write should not be acknowledged before it shows. */
+    public Optional<Slowdown> againstAnswering(CommitPoint point, Duration now) {
+        if (untried.anyUpTo(point)) {
+            return Optional.of(Slowdown.UNTRIED_TRANSACTION);
+        }
+        return isStalled(now) ? Optional.of(Slowdown.STALLED) : fill(now).againstAnswering();
+    }
+
+    public boolean isStalled(Duration now) {
+        return stalls.isStalled(now);
+    }
+
+    /** Whether there would be room for the write if only its own tables had been written. */
+    public boolean hasRoomBesideItsOwnTables(WriteSize size) {
+        var rows = new HashMap<>(size.rows());
+        rows.replaceAll((table, own) -> own
+                + waitingRows.byTable().getOrDefault(table, 0L)
+                + runningRows.byTable().getOrDefault(table, 0L));
+        long total = rows.values().stream().mapToLong(Long::longValue).sum();
+        return inEpochs(UnsavedWork.of(total, overrun() * prices.secondsFor(rows))) <= 2;
+    }
+
+    /** Whether the waiting writes are worth an epoch, however soon after the last. */
+    public boolean hasAFullEpoch() {
+        return inEpochs(UnsavedWork.of(waitingRows.total(), prices.secondsFor(waitingRows.byTable()))) >= 0.5;
+    }
+
+    /** The write is on its way to the log, until {@link #appended}. */
+    public void appending(WriteSize size) {
+        onTheirWay.addLast(size);
+        waitingRows.add(size);
+    }
+
+    public void appended(WriteSize size) {
+        onTheirWay.removeFirstOccurrence(size);
+        waitingRows.remove(size);
+    }
+
+    /** A transaction that is sent again after its commit counts once. */
+    public void committed(CommitPoint point, WriteSize size, Duration now) {
+        if (newest.covers(point)) {
+            return;
+        }
+        untried.committed(newest, point, size, now);
+        stalls.committed(point, now);
+        newest = point;
+        if (!computed.covers(point)) {
+            waiting.addLast(new Write(point, size));
+            waitingRows.add(size);
+            takeUpTo(taken);
+        }
+    }
+
+    /** Reads now see this point. Call it often, as it also notes since when the window has been full. */
+    public void published(CommitPoint point, long generation, Duration now) {
+        untried.published(point, now);
+        stalls.published(point, generation, now);
+        newest = newest.covers(point) ? newest : point;
+        fullSince =
+                fill(now).againstAnswering().filter(_ -> !replaying).flatMap(_ -> fullSince.or(() -> Optional.of(now)));
+    }
+
+    /** The next one starts from the recorded checkpoint. */
+    void generationEnded() {
+        beforeRecovery = newest;
+        while (!running.isEmpty()) {
+            Write write = running.removeLast();
+            runningRows.remove(write.size);
+            waiting.addFirst(write);
+            waitingRows.add(write.size);
+        }
+        sinceCut = beingSaved.plus(sinceCut);
+        beingSaved = UnsavedWork.NONE;
+        taken = CommitPoint.START;
+        endedWorkSeconds = 0;
+        runningWorkSeconds = 0;
+        replaying = true;
+        recovering = true;
+        canBeSaved = true;
+    }
+
+    /** @param isCold whether it is its generation's first, or brings a new dataflow */
+    void epochStarted(CommitPoint end, boolean isCold) {
+        cold |= isCold;
+        takeUpTo(end);
+    }
+
+    /** What the running epoch has cost so far. */
+    void epochHasCost(EpochCost cost) {
+        runningWorkSeconds = cost.workSeconds();
+    }
+
+    void epochEnded(Stretch writes, EpochCost cost) {
+        runningWorkSeconds = 0;
+        if (writes.largeLoadRows() == 0) {
+            endedWorkSeconds += cost.workSeconds();
+        } else if (runningRows.total() >= writes.largeLoadRows()) {
+            endedWorkSeconds += cost.without(PartSize.TARGET_SECONDS).workSeconds();
+        } else {
+            // Most of the work was the load's, whose parts have their own size. The others' rows pass at their price.
+            endedWorkSeconds += Math.min(cost.workSeconds(), prices.secondsFor(runningRows.byTable()));
+            cold = true;
+        }
+        if (writes.endsTransaction()) {
+            settle(writes.end());
+        }
+    }
+
+    double secondsFor(WriteSize size) {
+        return prices.secondsFor(size.rows());
+    }
+
+    /** About how many rows of the usual tables make a full epoch. */
+    public long rowsOfAFullEpoch() {
+        return Math.min(fullEpochRows, mostEpochRows);
+    }
+
+    /** Only a checkpoint lessens the replay, so nobody waits for that while none can be taken. */
+    void checkpointsArePossible(boolean possible) {
+        canBeSaved = possible;
+    }
+
+    /** Early enough that it can be saved before anybody has to wait. */
+    boolean wantsACheckpoint() {
+        return sinceCut.secondsToReplay(mostEpochRows) >= WindowFill.SECONDS / 2;
+    }
+
+    void checkpointCut() {
+        // In the middle of a replay, a checkpoint holds only a part of what earlier generations computed.
+        if (!replaying) {
+            beingSaved = sinceCut;
+            sinceCut = UnsavedWork.NONE;
+        }
+    }
+
+    void checkpointRecorded() {
+        beingSaved = UnsavedWork.NONE;
+        fullSince = Optional.empty();
+        recovering = replaying;
+    }
+
+    List<RowPrice> prices() {
+        return prices.all();
+    }
+
+    void keepOnly(Predicate<StoreId> tables) {
+        prices.keepOnly(tables);
+        untried.keepOnly(tables);
+    }
+
+    /** The tables of which one transaction, that ends between the two points, has more rows than are known to show in time. */
+    List<StoreId> untriedBetween(CommitPoint from, CommitPoint to, Duration now) {
+        return untried.tablesBetween(from, to, newest.covers(to) ? List.of() : onTheirWay, now);
+    }
+
+    /** Where an epoch from this point should end: no write waits for an untried one behind it, nor for those that a recovery let in. */
+    Optional<CommitPoint> latestEndAfter(CommitPoint from) {
+        return Stream.concat(
+                        untried.endBefore(from).stream(),
+                        Stream.of(beforeRecovery).filter(end -> !from.covers(end)))
+                .min(Comparator.naturalOrder());
+    }
+
+    /** An epoch is full by its work, or by the memory that its rows take. */
+    private double inEpochs(UnsavedWork writes) {
+        return Math.max(writes.secondsApart() / WindowFill.EPOCH_SECONDS, (double) writes.rows() / mostEpochRows);
+    }
+
+    /** An epoch that has already cost more than was expected shows that the prices are so many times too low. */
+    private double overrun() {
+        double expected = prices.secondsFor(runningRows.byTable()) + (replaying ? sinceCut.secondsApart() : 0);
+        double allowed = Math.max(TELLING_SECONDS, expected) * (cold ? TIMES_WHEN_COLD : 1);
+        return Math.max(1, (endedWorkSeconds + runningWorkSeconds) / allowed);
+    }
+
+    private void takeUpTo(CommitPoint end) {
+        taken = end;
+        while (!waiting.isEmpty() && end.covers(waiting.getFirst().point)) {
+            Write write = waiting.removeFirst();
+            waitingRows.remove(write.size);
+            running.addLast(write);
+            runningRows.add(write.size);
+        }
+    }
+
+    /** A replay also computes rows that have left {@code running} long ago, so its work teaches nothing. */
+    private void settle(CommitPoint end) {
+        if (runningRows.total() > 0) {
+            if (replaying || cold) {
+                prices.learnIfCheap(runningRows.byTable(), endedWorkSeconds);
+            } else {
+                prices.learn(runningRows.byTable(), endedWorkSeconds);
+            }
+            long rows = runningRows.total();
+            double priced = prices.secondsFor(runningRows.byTable());
+            // A replay pays an epoch's fixed work only once, and is not cold for as long.
+            sinceCut =
+                    sinceCut.plus(UnsavedWork.of(rows, Math.min(endedWorkSeconds, priced + RowPrices.FIXED_SECONDS)));
+            if (endedWorkSeconds >= TELLING_SECONDS || 4 * rows > fullEpochRows) {
+                fullEpochRows = (long) (rows * WindowFill.EPOCH_SECONDS / Math.max(priced, TELLING_SECONDS));
+            }
+        }
+        running.forEach(write -> runningRows.remove(write.size));
+        running.clear();
+        endedWorkSeconds = 0;
+        cold = false;
+        replaying = !end.covers(computed);
+        computed = replaying ? computed : end;
+    }
+}
