@@ -92,7 +92,11 @@ public final class Gateway implements Database, Worker.Readers {
         keyLookup = new KeyLookup(transport, coordinator, pins, new PendingRows(loadFiles), this::recentCatalog, shape);
         locks = new RemoteLocks(coordinator);
         layouts = new LayoutCache(coordinator);
-        writes = new WriteSender(incarnation, coordinator, CoordinatorLink.PATIENCE);
+        writes = new WriteSender(
+                incarnation,
+                coordinator,
+                CoordinatorLink.PATIENCE,
+                () -> shape.get().featureLevel());
         loads = new Loads(
                 new ThreadLoop("loads"),
                 loadFiles,

@@ -26,6 +26,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.IntSupplier;
 
 /** Sends a transaction until its outcome is known. It keeps one id throughout, so it applies at most once. */
 final class WriteSender {
@@ -39,12 +40,14 @@ final class WriteSender {
     private final long gateway;
     private final CoordinatorLink coordinator;
     private final Duration failover;
+    private final IntSupplier featureLevel;
     private final Map<Catalog.Writable, Long> fingerprints = new ConcurrentHashMap<>();
     private final TreeSet<Long> open = new TreeSet<>();
     private long lastSequence;
 
     /** {@code failover} is how long a committed load waits for a new coordinator. */
-    WriteSender(long gateway, CoordinatorLink coordinator, Duration failover) {
+    WriteSender(long gateway, CoordinatorLink coordinator, Duration failover, IntSupplier featureLevel) {
+        this.featureLevel = featureLevel;
         this.failover = failover;
         this.gateway = gateway;
         this.coordinator = coordinator;
@@ -130,7 +133,7 @@ final class WriteSender {
         }
     }
 
-    private static List<ChangeBlock> cut(List<RowChange> changes) {
+    private List<ChangeBlock> cut(List<RowChange> changes) {
         var blocks = new ArrayList<ChangeBlock>();
         int next = 0;
         do {
@@ -143,7 +146,7 @@ final class WriteSender {
             }
             var block = new ChangeBlock.Builder(bytes);
             changes.subList(first, next).forEach(block::add);
-            blocks.add(block.build());
+            blocks.add(block.build().compress(featureLevel.getAsInt()));
         } while (next < changes.size());
         return blocks;
     }

@@ -2,9 +2,12 @@ package dev.shunt.ledger;
 
 import dev.shunt.codec.Codec;
 import dev.shunt.planner.Plan;
+import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Lz4Block;
+import dev.shunt.protocol.WritePart;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
-import net.jpountz.lz4.LZ4Factory;
+import java.util.Optional;
 
 /** A step with the term in which it was decided, which is the fence. */
 public record Entry(long term, Step step) {
@@ -15,7 +18,10 @@ public record Entry(long term, Step step) {
     /** The plain length, and then a block of LZ4. */
     private static final byte LZ4 = 3;
 
-    private static final int LZ4_HEADER_BYTES = 1 + Integer.BYTES;
+    /** The plain length, and then the entry, whose large blocks of rows are compressed by themselves. From feature level 6 on. */
+    private static final byte WITH_COMPRESSED_ROWS = 4;
+
+    private static final int LONG_HEADER_BYTES = 1 + Integer.BYTES;
 
     /** The disk writes whole pages. */
     private static final int LEAST_LZ4_BYTES = 4 << 10;
@@ -29,22 +35,42 @@ public record Entry(long term, Step step) {
         return compress ? framed(COMPRESSED, Codec.encodeCompressed(this)) : quicklyCompressed(Codec.encode(this));
     }
 
+    /** The same, but that writes which were compressed on their arrival are left as they are. */
+    public byte[] encode(int featureLevel) {
+        if (!(step instanceof Step.AcceptWrites writes)) {
+            return encode();
+        }
+        long all = 0;
+        long onArrival = 0;
+        long saved = 0;
+        for (WritePart part : writes.parts()) {
+            ChangeBlock changes = part.changes();
+            all += changes.bytes().length;
+            onArrival += changes.isCompressedOnArrival(featureLevel) ? changes.bytes().length : 0;
+            saved += changes.compressed()
+                    .map(block -> block.plainLength() - block.bytes().length)
+                    .orElse(0);
+        }
+        if (2 * onArrival <= all && saved == 0) {
+            return encode();
+        }
+        byte[] body = Codec.encode(this);
+        return framed(WITH_COMPRESSED_ROWS, Math.toIntExact(body.length + saved), body);
+    }
+
     private static byte[] quicklyCompressed(byte[] plain) {
-        byte[] block = plain.length < LEAST_LZ4_BYTES
-                ? plain
-                : LZ4Factory.safeInstance().fastCompressor().compress(plain);
-        return block.length >= plain.length - plain.length / 8
-                ? framed(PLAIN, plain)
-                : ByteBuffer.allocate(LZ4_HEADER_BYTES + block.length)
-                        .put(LZ4)
-                        .putInt(plain.length)
-                        .put(block)
-                        .array();
+        return Optional.of(plain)
+                .filter(_ -> plain.length >= LEAST_LZ4_BYTES)
+                .flatMap(Lz4Block::of)
+                .map(block -> framed(LZ4, plain.length, block.bytes()))
+                .orElseGet(() -> framed(PLAIN, plain));
     }
 
     /** The length of an encoded one, if its rows were not compressed. */
     static int plainLength(byte[] bytes) {
-        return bytes[0] == LZ4 ? ByteBuffer.wrap(bytes).getInt(1) : bytes.length;
+        return bytes[0] == LZ4 || bytes[0] == WITH_COMPRESSED_ROWS
+                ? ByteBuffer.wrap(bytes).getInt(1)
+                : bytes.length;
     }
 
     /** The same, but that a plan which was made from this journal leaves out what it does not change. */
@@ -64,13 +90,19 @@ public record Entry(long term, Step step) {
         return ByteBuffer.allocate(1 + body.length).put(kind).put(body).array();
     }
 
+    private static byte[] framed(byte kind, int plainLength, byte[] body) {
+        return ByteBuffer.allocate(LONG_HEADER_BYTES + body.length)
+                .put(kind)
+                .putInt(plainLength)
+                .put(body)
+                .array();
+    }
+
     /** A plan that was made from another version than the journal's stays incomplete. Its step is void there anyway. */
     public static Entry decode(byte[] bytes, Journal journal) {
-        if (bytes[0] == LZ4) {
-            byte[] plain = LZ4Factory.safeInstance()
-                    .fastDecompressor()
-                    .decompress(bytes, LZ4_HEADER_BYTES, plainLength(bytes));
-            return Codec.decode(plain, Entry.class);
+        if (bytes[0] == LZ4 || bytes[0] == WITH_COMPRESSED_ROWS) {
+            byte[] body = Arrays.copyOfRange(bytes, LONG_HEADER_BYTES, bytes.length);
+            return Codec.decode(bytes[0] == LZ4 ? new Lz4Block(plainLength(bytes), body).plain() : body, Entry.class);
         }
         byte[] body = Arrays.copyOfRange(bytes, 1, bytes.length);
         if (bytes[0] == ABRIDGED) {

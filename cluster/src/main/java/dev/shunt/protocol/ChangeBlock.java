@@ -1,17 +1,63 @@
 package dev.shunt.protocol;
 
+import dev.shunt.codec.Abbreviated;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.operator.table.TableWrites;
 import dev.shunt.value.KeyHash;
+import dev.shunt.value.Since;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.function.Consumer;
 
-/** Row changes packed into one array, as they travel through the log and on to the shards. */
-public record ChangeBlock(byte[] bytes, int rows) {
+/**
+ * Row changes packed into one array, as they travel through the log and on to the shards.
+ *
+ * @param compressed the same bytes, as the node at which the write arrived has compressed them. Only these are then sent and stored, so
+ *     that neither the log nor a snapshot of it has to compress them again
+ */
+public record ChangeBlock(
+        byte[] bytes, int rows, @Since(COMPRESSED_LEVEL) Optional<Lz4Block> compressed) implements Abbreviated {
+    public static final int COMPRESSED_LEVEL = 6;
     public static final ChangeBlock EMPTY = new ChangeBlock(new byte[0], 0);
+
+    /** Smaller blocks compress well only together, in their entry of the log. */
+    private static final int LEAST_COMPRESSED_BYTES = 1 << 10;
+
+    private record Stored(
+            byte[] bytes, int rows, @Since(COMPRESSED_LEVEL) Optional<Lz4Block> compressed) {}
+
+    public ChangeBlock {
+        if (compressed.isPresent() && bytes.length == 0) {
+            bytes = compressed.get().plain();
+        }
+    }
+
+    public ChangeBlock(byte[] bytes, int rows) {
+        this(bytes, rows, Optional.empty());
+    }
+
+    /** For the node at which a write arrives. */
+    public ChangeBlock compress(int featureLevel) {
+        return isCompressedOnArrival(featureLevel) ? new ChangeBlock(bytes, rows, Lz4Block.of(bytes)) : this;
+    }
+
+    /** Whether that has been tried, if it is a write's. */
+    public boolean isCompressedOnArrival(int featureLevel) {
+        return featureLevel >= COMPRESSED_LEVEL && bytes.length >= LEAST_COMPRESSED_BYTES;
+    }
+
+    /** What it takes on the heap. */
+    public int heldBytes() {
+        return bytes.length + compressed.map(block -> block.bytes().length).orElse(0);
+    }
+
+    @Override
+    public Record abbreviation() {
+        return new Stored(compressed.isPresent() ? EMPTY.bytes : bytes, rows, compressed);
+    }
 
     public Cursor cursor() {
         return new Cursor(bytes);

@@ -60,6 +60,6 @@ public record Portion(ChangeBlock changes, List<LoadFile> files, Optional<Range>
 
     /** What it takes in the ledger. */
     public long bytes() {
-        return changes.bytes().length + (long) files.size() * LoadFile.RECORD_BYTES;
+        return changes.heldBytes() + (long) files.size() * LoadFile.RECORD_BYTES;
     }
 }

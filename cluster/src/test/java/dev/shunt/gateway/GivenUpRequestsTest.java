@@ -16,6 +16,7 @@ import dev.shunt.security.Requester;
 import dev.shunt.security.UserChange;
 import dev.shunt.security.Users;
 import dev.shunt.security.scram.ScramVerifier;
+import dev.shunt.topology.Format;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.TransportException;
@@ -172,7 +173,7 @@ class GivenUpRequestsTest implements CallsOnly {
     }
 
     private void write() {
-        var _ = new WriteSender(1, link, Duration.ZERO)
+        var _ = new WriteSender(1, link, Duration.ZERO, Format::featureLevel)
                 .send(new Write(List.of(), List.of(), List.of(), Optional.empty()));
     }
 

@@ -18,6 +18,7 @@ import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
+import dev.shunt.topology.Format;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.TransportException;
@@ -106,7 +107,7 @@ class WriteSenderTest implements CallsOnly {
         link.learn(new NodeId(1));
         var load = new LoadManifest(1, KeysWritten.of(ChangeBlock.EMPTY), List.of());
         var write = new Write(List.of(), List.of(), List.of(), Optional.empty());
-        assertThat(new WriteSender(1, link, Duration.ZERO)
+        assertThat(new WriteSender(1, link, Duration.ZERO, Format::featureLevel)
                         .send(write, KeysRead.NONE, Deletions.NONE, Optional.of(load), false))
                 .isEqualTo(COMMITTED);
     }

@@ -26,22 +26,29 @@ import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
+import dev.shunt.protocol.Lz4Block;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.protocol.WriteResult;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
+import dev.shunt.topology.Peer;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Random;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LedgerTest {
     private static final long TERM = 3;
@@ -223,6 +230,55 @@ class LedgerTest {
         assertThat(ledger.snapshot().digest()).isEqualTo(digest);
         assertThat(ledger.replayBytes(entry)).isGreaterThan(800_000);
         assertThat(entry.length + snapshot.size()).isLessThan(20_000);
+    }
+
+    /** Padding shrinks to next to nothing, and random digits not at all. */
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void rowsThatWereCompressedOnTheirArrivalStaySoInTheLogAndInASnapshot(boolean repeat) throws IOException {
+        var shape = new ClusterShape(List.of(new Peer(new NodeId(0), "host", "founder", 1)), 1);
+        apply(TERM, new Step.Reshape(shape.atFeatureLevel(ChangeBlock.COMPRESSED_LEVEL)));
+        startGeneration();
+        migrate(ORDERS, 1);
+        var random = new byte[2_500_000];
+        new Random(1).nextBytes(random);
+        WritePart plain =
+                part(1, 0, repeat ? "padding ".repeat(625_000) : HexFormat.of().formatHex(random), read("other", 0));
+        ChangeBlock changes = plain.changes().compress(ChangeBlock.COMPRESSED_LEVEL);
+        var part = new WritePart(plain.transaction(), 1, 0, 100, changes, plain.commitIf());
+        byte[] entry = new Entry(TERM, new Step.AcceptWrites(List.of(part))).encode(ChangeBlock.COMPRESSED_LEVEL);
+        ledger.apply(TERM, entry);
+        long digest = ledger.snapshot().digest();
+        var snapshot = new ByteArrayOutputStream();
+        ledger.snapshot().writeTo(snapshot);
+        restart();
+
+        byte[] stored = changes.compressed().map(Lz4Block::bytes).orElse(changes.bytes());
+        assertThat(stored.length < 50_000).isEqualTo(repeat);
+        assertThat(List.of(entry, snapshot.toByteArray()))
+                .allSatisfy(bytes -> assertThat(new String(bytes, StandardCharsets.ISO_8859_1)
+                                        .contains(new String(stored, StandardCharsets.ISO_8859_1))
+                                && bytes.length < stored.length + 20_000)
+                        .isTrue());
+        assertThat(ledger.portionsAfter(CommitPoint.START)
+                        .orElseThrow()
+                        .getLast()
+                        .changes()
+                        .bytes())
+                .isEqualTo(plain.changes().bytes());
+        assertThat(ledger.snapshot().digest()).isEqualTo(digest);
+        assertThat(ledger.replayBytes(entry)).isGreaterThan(5_000_000);
+        assertThat(ledger.heldBytes()).isGreaterThanOrEqualTo(changes.heldBytes());
+    }
+
+    @Test
+    void beforeTheUpgradeHasEndedNoWriteIsCompressedOnItsArrival() {
+        WritePart part = part(1, 0, "padding ".repeat(1_000), read("other", 0));
+        var entry = new Entry(TERM, new Step.AcceptWrites(List.of(part)));
+
+        assertThat(part.changes().compress(5).compressed()).isEmpty();
+        assertThat(entry.encode(5)).isEqualTo(entry.encode());
+        assertThat(new String(Codec.encode(part), StandardCharsets.ISO_8859_1)).doesNotContain("compressed");
     }
 
     @Test

@@ -2,12 +2,15 @@ package dev.shunt.codec;
 
 import com.fasterxml.jackson.annotation.JsonAutoDetect.Visibility;
 import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
 import com.fasterxml.jackson.core.StreamWriteConstraints;
 import com.fasterxml.jackson.core.StreamWriteFeature;
+import com.fasterxml.jackson.databind.JsonSerializer;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.SerializationFeature;
+import com.fasterxml.jackson.databind.SerializerProvider;
 import com.fasterxml.jackson.databind.introspect.AnnotationIntrospectorPair;
 import com.fasterxml.jackson.databind.module.SimpleModule;
 import com.fasterxml.jackson.dataformat.smile.SmileFactory;
@@ -116,6 +119,13 @@ public final class Codec {
                 .disable(SerializationFeature.FAIL_ON_EMPTY_BEANS)
                 .addModule(new Jdk8Module())
                 .addModule(new MapsAsLists())
+                .addModule(new SimpleModule("abbreviations").addSerializer(Abbreviated.class, new JsonSerializer<>() {
+                    @Override
+                    public void serialize(Abbreviated value, JsonGenerator output, SerializerProvider others)
+                            throws IOException {
+                        others.defaultSerializeValue(value.abbreviation(), output);
+                    }
+                }))
                 .addModule(new SimpleModule("ordered sets").addAbstractTypeMapping(Set.class, LinkedHashSet.class))
                 .build();
     }

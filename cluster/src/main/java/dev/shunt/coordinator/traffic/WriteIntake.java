@@ -538,7 +538,7 @@ public final class WriteIntake {
                         term.append(new Entry(
                                         term.number(),
                                         new Step.AcceptWrites(parts, largeRows(parts.getFirst()), cleared))
-                                .encode()),
+                                .encode(term.shape().featureLevel())),
                         verdict -> {
                             landed.run();
                             for (int i = 0; i < batch.size(); i++) {
