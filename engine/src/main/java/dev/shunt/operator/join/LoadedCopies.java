@@ -24,7 +24,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * batch that has to look its keys up also loads a part of the copy, at about the same cost. Safe from any thread.
  */
 final class LoadedCopies {
-    private static final int ROWS_LOADED_FOR_A_PROBE = 32;
+    private static final int ROWS_LOADED_FOR_A_PROBE = 12;
 
     /** An ordinary epoch, or a read by key, asks for fewer batches than this, and loads nothing. */
     private static final int FREE_BATCHES = 2;
@@ -48,6 +48,8 @@ final class LoadedCopies {
 
     private final AtomicLong factsSoFar = new AtomicLong();
 
+    private long foreseenFacts;
+
     /** @param memory holds the copies until it is closed. One that does not fit stays where it is */
     LoadedCopies(WorkContext memory) {
         this(memory, 0);
@@ -59,8 +61,13 @@ final class LoadedCopies {
         this.allFacts = allFacts;
     }
 
+    /** Where it is not known how many facts will ask: at least so many, each for its old row and its new one. */
+    void foresee(long facts) {
+        foreseenFacts = facts;
+    }
+
     /** So many more facts have been read, whether or not they get as far as any lookup. */
-    void countFacts(int facts) {
+    void countFacts(long facts) {
         factsSoFar.addAndGet(facts);
     }
 
@@ -111,15 +118,19 @@ final class LoadedCopies {
             if (allFacts == 0 && probes <= (long) FREE_BATCHES * memory.sizes().batchRows()) {
                 return true;
             }
+            if (probes <= 2 * foreseenFacts && foreseenFacts * ROWS_LOADED_FOR_A_PROBE <= stored.storedRows()) {
+                return true;
+            }
             if (stored.storedRows() > MOST_ROWS) {
                 return false;
             }
             double expectedProbes = (double) probes * allFacts / Math.max(1, factsSoFar.get());
+            boolean pays = expectedProbes * ROWS_LOADED_FOR_A_PROBE > stored.storedRows();
+            if (allFacts > 0 && !pays) {
+                return true;
+            }
             try {
-                load(
-                        expectedProbes * ROWS_LOADED_FOR_A_PROBE > stored.storedRows()
-                                ? MOST_ROWS_AT_ONCE
-                                : (long) ROWS_LOADED_FOR_A_PROBE * facts);
+                load(pays ? MOST_ROWS_AT_ONCE : (long) ROWS_LOADED_FOR_A_PROBE * facts);
                 return true;
             } catch (WorkFailure.OutOfMemory | SqlException refusal) {
                 // A query's memory is refused with an error for its client.

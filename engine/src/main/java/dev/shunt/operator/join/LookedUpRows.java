@@ -23,7 +23,15 @@ final class LookedUpRows implements StoreRows {
     /** Null if each cursor has its own. */
     private final LoadedCopies shared;
 
-    LookedUpRows(LookupPlan plan, Function<StoreId, StoreRows> all, LoadedCopies shared) {
+    private final FactSearch search;
+
+    /** For reads that may stop early, or want only a few ranges. */
+    LookedUpRows(LookupPlan plan, Function<StoreId, StoreRows> all) {
+        this(plan, all, null, null);
+    }
+
+    LookedUpRows(LookupPlan plan, Function<StoreId, StoreRows> all, LoadedCopies shared, FactSearch search) {
+        this.search = search;
         this.plan = plan;
         this.shared = shared;
         facts = all.apply(plan.facts.store);
@@ -37,15 +45,24 @@ final class LookedUpRows implements StoreRows {
 
     /** Each row is followed by the first {@code keyWidth} columns of its fact's key. */
     BatchCursor readWithKey(List<PositionRange> ranges, int keyWidth, WorkContext work) {
+        return search == null
+                ? complete(facts, ranges, keyWidth, work)
+                : search.then(found -> complete(found, ranges, keyWidth, work), work);
+    }
+
+    /** @param candidates all facts, or some among which are all that pass */
+    private BatchCursor complete(StoreRows candidates, List<PositionRange> ranges, int keyWidth, WorkContext work) {
+        boolean sparse = candidates instanceof ReferringFacts;
+        long factsForEach = sparse ? facts.storedRows() / candidates.storedRows() : 1;
         WorkContext reading = work.child(work.toString(), Long.MAX_VALUE);
         LoadedCopies copies = shared == null ? new LoadedCopies(LoadedCopies.shareOf(reading)) : shared;
         var finder = new StoredFinder(stores::get, copies, true, reading);
         var portions = new Portions(reading);
-        SideCursor cursor = SideCursor.of(plan.facts, facts, ranges, reading);
+        SideCursor cursor = SideCursor.of(plan.facts, candidates, ranges, reading);
         BatchCursor started = cursor.flatMap(batch -> {
-            copies.countFacts(cursor.lastStored().size());
+            copies.countFacts(factsForEach * cursor.lastStored().size());
             WeightedBatch all = plan.start(batch.rows(), keyWidth);
-            return screens()
+            return screens() && !sparse
                     ? portions.map(all, (some, bounded) -> {
                         finder.expectSparseFacts(false);
                         return plan.screen(some, finder, bounded);
@@ -57,7 +74,7 @@ final class LookedUpRows implements StoreRows {
                         ? started
                         : new Coalescing(started, work.sizes().batchRows()))
                 .flatMap(batch -> portions.map(batch, (some, bounded) -> {
-                    finder.expectSparseFacts(screens());
+                    finder.expectSparseFacts(sparse || screens());
                     return plan.complete(some, finder, bounded);
                 }));
         return new Stages().then(() -> rows).thenRun(reading::close);

@@ -30,6 +30,7 @@ final class LookupChanges implements Derivation, RowFinder {
     private final WorkContext work;
     private final SideChanges facts;
     private final TouchedFacts touched;
+    private final LoadedCopies copies;
     private final StoredFinder unchanged;
     private final Map<LookupSide, SideChanges> changes = new HashMap<>();
 
@@ -43,8 +44,8 @@ final class LookupChanges implements Derivation, RowFinder {
 
         facts = new SideChanges(plan.facts, stores.apply(plan.facts.store), work);
         touched = new TouchedFacts(operator, stores, facts, changedKeys, work);
-        unchanged = new StoredFinder(
-                id -> stores.apply(id).before(), new LoadedCopies(LoadedCopies.shareOf(work)), false, work);
+        copies = new LoadedCopies(LoadedCopies.shareOf(work));
+        unchanged = new StoredFinder(id -> stores.apply(id).before(), copies, false, work);
     }
 
     /** If no lookup has changed, the facts' changes need not be held. */
@@ -106,6 +107,7 @@ final class LookupChanges implements Derivation, RowFinder {
             started.then(() -> SideCursor.of(plan.facts, facts.store.changes(), List.of(PositionRange.ALL), work)
                     .flatMap(some -> start(SideChanges.withoutIdleUpdates(some.rows()))));
         } else {
+            copies.foresee(facts.rows.size() + touched.prefixCount());
             started.then(() -> start(facts.rows)).then(() -> touched.flatMap(some -> start(asUpdates(some.rows()))));
         }
         var portions = new Portions(work);

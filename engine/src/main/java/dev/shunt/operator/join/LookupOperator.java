@@ -54,13 +54,13 @@ public final class LookupOperator implements SourceOperator {
 
     @Override
     public StoreRows rows(Function<StoreId, StoreRows> all) {
-        return new LookedUpRows(plan, all, null);
+        return new LookedUpRows(plan, all);
     }
 
     @Override
     public StoreRows rows(Function<StoreId, StoreRows> all, WorkContext shared) {
-        return new LookedUpRows(
-                plan, all, new LoadedCopies(shared, all.apply(plan.facts.store).storedRows()));
+        var copies = new LoadedCopies(shared, all.apply(plan.facts.store).storedRows());
+        return new LookedUpRows(plan, all, copies, new FactSearch(this, all, shared));
     }
 
     @Override

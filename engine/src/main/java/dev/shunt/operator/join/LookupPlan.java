@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * Takes <em>facts</em>, the rows that a {@link Source.LookedUp} starts from, through the lookups that some columns need, and through its
@@ -37,6 +38,9 @@ final class LookupPlan {
 
     /** Only those that are needed. */
     final List<LookupSide> lookups = new ArrayList<>();
+
+    /** Those without a row from which no fact passes the filter. */
+    final List<LookupSide> required;
 
     private final List<Stage> stages = new ArrayList<>();
     private final int lookupCount;
@@ -72,6 +76,12 @@ final class LookupPlan {
         facts = new JoinSide(source.rows(), store, store.keyColumns().size(), needed.get(0, end));
 
         schedule(source.filter());
+        required = Expressions.conjuncts(source.filter()).stream()
+                .flatMap(conjunct -> conjunct instanceof Expression.Column column
+                        ? Stream.ofNullable(lookupOfColumn[column.index()])
+                        : Stream.empty())
+                .distinct()
+                .toList();
     }
 
     private void schedule(Expression filter) {

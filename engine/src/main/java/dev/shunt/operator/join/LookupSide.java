@@ -30,12 +30,13 @@ final class LookupSide implements LookupPlan.Stage {
     final int sharedWidth;
 
     private final List<VectorEvaluator> key;
+    private final Store store;
 
     LookupSide(Source.LookedUp whole, int number, int offset, BitSet wanted, Function<StoreId, Store> stores) {
         this.number = number;
         this.offset = offset;
         source = whole.lookups().get(number);
-        Store store = stores.apply(source.side().store());
+        store = stores.apply(source.side().store());
         side = new JoinSide(source.side(), store, store.keyColumns().size(), wanted);
         key = source.key().stream().map(new VectorCompiler()::compile).toList();
         firstWithSameKey = IntStream.rangeClosed(0, number)
@@ -53,6 +54,11 @@ final class LookupSide implements LookupPlan.Stage {
             shared++;
         }
         sharedWidth = isCopy() ? 0 : shared;
+    }
+
+    /** The same rows, with none of their own columns. */
+    JoinSide keysOnly() {
+        return new JoinSide(source.side(), store, side.keyWidth, new BitSet());
     }
 
     boolean isCopy() {

@@ -78,6 +78,14 @@ final class TouchedFacts {
         return stages;
     }
 
+    /** How many have been found. Some may be equal, and each may have any number of facts. */
+    long prefixCount() {
+        return prefixes.values().stream()
+                .flatMap(List::stream)
+                .mapToLong(WeightedBatch::size)
+                .sum();
+    }
+
     /** What the cursors that are made from the batches of those facts give, once the prefixes have been found. */
     BatchCursor flatMap(Function<KeyedRows, BatchCursor> expansion) {
         return new Stages()
@@ -166,8 +174,7 @@ final class TouchedFacts {
         }
         BatchCursor all = new LookedUpRows(
                         operator.planForKeysOf(sought.keySet()),
-                        id -> stores.apply(id).before(),
-                        null)
+                        id -> stores.apply(id).before())
                 .readWithKey(List.of(PositionRange.ALL), facts.side.keyWidth, work);
         BatchCursor hits = () -> {
             WeightedBatch rows = all.next();

@@ -11,7 +11,10 @@ import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Source;
 import dev.shunt.expression.Expression;
+import dev.shunt.operator.Sequence;
+import dev.shunt.operator.StoreRows;
 import dev.shunt.operator.join.JoinRig.Contents;
+import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -59,6 +62,55 @@ class LookupScanTest {
                         .map(LookupScanTest::partnerOf)
                         .toArray());
         assertThat(copy.keysProbed).isZero();
+    }
+
+    /** The rows of the copy whose third column is less than {@code percent} pass its side's filter, and a fact must find one. */
+    private StoreRows withRequiredLookup(int percent, boolean marked) {
+        facts.insert(FACTS, id -> new Object[] {id, 80 * partnerOf(id)});
+        copy.insert(FACTS, id -> new Object[] {0L, 80 * id, id % 100, id});
+        referrers.insert(
+                FACTS,
+                id -> marked && partnerOf(id) == 50_000
+                        ? new Object[] {0L, 80 * partnerOf(id), null, true}
+                        : new Object[] {0L, 80 * partnerOf(id), id, false});
+        rig.commit();
+        var side = new Source.Side(
+                copy.store.id(), less(column(2), constant(percent)), List.of(Expression.TRUE, column(3)));
+        var source = rig.compile(new Source.LookedUp(
+                facts.side(0, 1),
+                List.of(new Source.Lookup(side, columns(1), Optional.of(referrers.store.id()))),
+                new Expression.Column(2, Type.BOOLEAN)));
+        return source.rows(rig::current, rig.work.child("copies", 16 * FACTS));
+    }
+
+    private void assertGivesInPieces(StoreRows rows, int percent) {
+        List<PositionRange> pieces = rows.split(PositionRange.ALL, Integer.MAX_VALUE, 7_000, rig.work);
+        assertThat(pieces).hasSizeGreaterThan(5);
+        assertThat(partnersIn(
+                        Sequence.of(pieces, piece -> rig.scan(rows, piece)).toList()))
+                .isEqualTo(LongStream.range(0, FACTS)
+                        .map(LookupScanTest::partnerOf)
+                        .filter(partner -> partner % 100 < percent)
+                        .toArray());
+    }
+
+    @Test
+    void fewRowsOfARequiredLookupLeadToTheirFacts() {
+        assertGivesInPieces(withRequiredLookup(3, false), 3);
+        assertThat(facts.rowsRead).isEqualTo(FACTS * 3 / 100);
+        assertThat(copy.rowsRead).as("one scan, and a probe for each fact").isEqualTo(FACTS + FACTS * 3 / 100);
+    }
+
+    @Test
+    void aLookupThatLeadsToManyFactsIsGivenUpEarly() {
+        assertGivesInPieces(withRequiredLookup(60, false), 60);
+        assertThat(facts.rowsRead).isEqualTo(FACTS);
+        assertThat(referrers.rowsRead).isLessThan(FACTS / 50);
+    }
+
+    @Test
+    void theFactsOfAMarkedKeyAreFoundByAScan() {
+        assertGivesInPieces(withRequiredLookup(3, true), 3);
     }
 
     @Test

@@ -22,6 +22,8 @@ import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.testing.RandomSizes;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.Type;
+import dev.shunt.work.WorkContext;
 import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -96,7 +98,13 @@ class RandomJoinsTest {
         List<Expression> conjuncts = IntStream.range(0, random.nextInt(3))
                 .mapToObj(_ -> less(constant(0), column(WIDTH * random.nextInt(lookups.size() + 1) + 2)))
                 .toList();
-        var source = new Source.LookedUp(sideOf(facts), lookups, Expressions.and(conjuncts));
+        int required = random.nextInt(lookups.size());
+        Expression last = lookups.get(required).side().columns().getLast();
+        Expression found = last.type().equals(Type.BOOLEAN) && oneIn(2)
+                ? new Expression.Column(WIDTH * (required + 2) - 1, Type.BOOLEAN)
+                : Expression.TRUE;
+        var source = new Source.LookedUp(
+                sideOf(facts), lookups, Expressions.and(List.of(Expressions.and(conjuncts), found)));
         Runnable writes = () -> {
             write(facts, false);
             lookups.forEach(each ->
@@ -136,6 +144,13 @@ class RandomJoinsTest {
                     .as("%s", source)
                     .isEqualTo(expected);
             assertThat(Batches.sum(inRanges)).as("the ranges of %s", source).isEqualTo(expected);
+            try (WorkContext shared = rig.work.child("a backfill's scan", Long.MAX_VALUE)) {
+                StoreRows scanned = operator.rows(rig::current, shared);
+                List<Weighted> inPieces = rows.split(PositionRange.ALL, Integer.MAX_VALUE, 3, rig.work).stream()
+                        .flatMap(range -> Batches.rows(rig.scan(scanned, range)).stream())
+                        .toList();
+                assertThat(Batches.sum(inPieces)).as("the pieces of %s", source).isEqualTo(expected);
+            }
             assertThat(rig.work.bytes()).as("memory that finished cursors hold").isZero();
         }
     }

@@ -14,6 +14,7 @@ import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -147,20 +148,27 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
     }
 
     private static List<Edge> rowByRow(Edge old, Edge edge, List<Expression> changes) {
+        List<Expression> lead = DifferingLookup.conditions(old, edge);
         var corrections = new ArrayList<Edge>();
-        onlyIn(old, edge, changes).ifPresent(removed -> corrections.add(removed.negated()));
-        onlyIn(edge, old, changes).ifPresent(corrections::add);
+        onlyIn(old, edge, changes, lead).ifPresent(removed -> corrections.add(removed.negated()));
+        onlyIn(edge, old, changes, lead).ifPresent(corrections::add);
         return corrections;
     }
 
-    /** The first edge's rows that the second does not give, or gives with other values. */
-    private static Optional<Edge> onlyIn(Edge edge, Edge other, List<Expression> changes) {
+    /**
+     * The first edge's rows that the second does not give, or gives with other values.
+     *
+     * @param lead conjuncts that hold of all those rows anyway, and by which they are sooner found
+     */
+    private static Optional<Edge> onlyIn(Edge edge, Edge other, List<Expression> changes, List<Expression> lead) {
         var reasons = new ArrayList<>(changes);
         failing(edge.filter(), other.filter()).ifPresent(reasons::add);
+        var conjuncts = new LinkedHashSet<>(Expressions.conjuncts(edge.filter()));
+        conjuncts.addAll(Expressions.conjuncts(Expressions.or(reasons)));
+        conjuncts.addAll(lead);
         return reasons.isEmpty()
                 ? Optional.empty()
-                : Optional.of(LookupTree.trimmed(
-                        edge.withFilter(Expressions.and(List.of(edge.filter(), Expressions.or(reasons))))));
+                : Optional.of(LookupTree.trimmed(edge.withFilter(Expressions.and(List.copyOf(conjuncts)))));
     }
 
     /** Which of the rows that pass the first filter do not pass the second, for which it may be NULL. Empty if none. */
@@ -177,7 +185,7 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
     }
 
     /** Equal values that look different, as 1.0 and 1.00 do, are different rows to a store. */
-    private static Expression differ(Expression before, Expression after) {
+    static Expression differ(Expression before, Expression after) {
         Expression same = notDistinct(before, after);
         return Expressions.not(
                 before.type().hasInexactEquality()

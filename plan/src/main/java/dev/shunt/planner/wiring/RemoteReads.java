@@ -3,6 +3,7 @@ package dev.shunt.planner.wiring;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -104,11 +105,15 @@ public final class RemoteReads {
             }
         }
         var copied = new HashMap<Port, Port>();
+        var required = new ArrayList<Integer>();
         for (Request request : requests()) {
             Optional<StoreId> referrers = Optional.of(provider.referrers(request.family.foreignKey()));
             for (Copy copy : provider.copies(request.family, request.columns)) {
                 int side =
                         tree.add(new Lookup(copy.id(), moved(request.top, sides).key(), referrers));
+                if (requires(request.top)) {
+                    required.add(side);
+                }
                 columns.forEach((port, column) -> {
                     if (tops[port.side()] == request.top) {
                         positionIn(copy, column)
@@ -117,13 +122,34 @@ public final class RemoteReads {
                 });
             }
         }
-        return LookupTree.trimmed(edge.over(
+        Edge routed = edge.over(
                 tree.input(),
                 each -> Port.move(
                         each,
                         port -> tops[port.side()] > 0
                                 ? copied.get(port)
-                                : new Port(sides[port.side()], port.column()))));
+                                : new Port(sides[port.side()], port.column())));
+        return LookupTree.trimmed(edge.fill() ? requiring(required, routed) : routed);
+    }
+
+    /** Whether the edge drops the rows for which that side has none. */
+    private boolean requires(int top) {
+        return Expressions.conjuncts(edge.filter()).stream()
+                .anyMatch(conjunct -> conjunct instanceof Expression.Column read
+                        && tops[Port.at(read.index()).side()] == top);
+    }
+
+    /**
+     * A row is in all copies of its store or in none, so the test that it is there reads only the first. Asking it of another copy too lets
+     * the conditions on that one be tested as it is read, and a scan start from there.
+     */
+    private static Edge requiring(List<Integer> copies, Edge routed) {
+        var conjuncts = new LinkedHashSet<>(Expressions.conjuncts(routed.filter()));
+        copies.stream()
+                .filter(side ->
+                        !SplitJoin.take(new ArrayList<>(conjuncts), side).equals(Expression.TRUE))
+                .forEach(side -> conjuncts.add(Port.presence(side)));
+        return routed.withFilter(Expressions.and(List.copyOf(conjuncts)));
     }
 
     private OptionalInt positionIn(Copy copy, Copy.Column column) {
