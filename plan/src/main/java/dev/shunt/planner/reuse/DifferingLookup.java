@@ -4,6 +4,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Port;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -24,37 +25,65 @@ import java.util.stream.Stream;
  * of those is. Where the lookup finds no row, each such part must either have no say or be equal.
  */
 final class DifferingLookup {
-    /** What stands around a part. {@code found} has the sides without whose rows the part has no say. */
-    private record Place(boolean onlyTruthCounts, Set<Integer> found) {
+    /** What stands around a part. It has no say unless all of {@code known} are true. */
+    private record Place(boolean onlyTruthCounts, Set<Expression> known) {
         Place among(List<Expression> conjuncts) {
-            var more = new LinkedHashSet<>(found);
-            conjuncts.stream()
-                    .filter(Expression.Column.class::isInstance)
-                    .forEach(conjunct ->
-                            more.add(Port.within(conjunct).getFirst().side()));
+            var more = new LinkedHashSet<>(known);
+            conjuncts.forEach(conjunct -> add(conjunct, more));
             return new Place(onlyTruthCounts, more);
         }
 
+        private static void add(Expression truth, Set<Expression> all) {
+            all.add(truth);
+            if (isGuarded(truth)) {
+                ((Expression.Call) truth)
+                        .arguments().subList(0, 2).stream()
+                                .flatMap(part -> Expressions.conjuncts(part).stream())
+                                .forEach(part -> add(part, all));
+            }
+        }
+
+        /** Without the tests that are known to pass, as those by which a left join hides a row. */
+        Expression simplified(Expression value) {
+            if (!(value instanceof Expression.Call call) || call.function() == Function.FAILURE_OF) {
+                return value;
+            }
+            return isGuarded(call)
+                            && known.containsAll(Expressions.conjuncts(call.argument(0)))
+                            && call.type().equals(call.argument(1).type())
+                    ? simplified(call.argument(1))
+                    : new Expression.Call(
+                            call.function(), Expressions.each(call.arguments(), this::simplified), call.type());
+        }
+
         Place ofValue() {
-            return new Place(false, found);
+            return new Place(false, known);
         }
 
         Place ofCondition() {
-            return new Place(true, found);
+            return new Place(true, known);
         }
     }
 
     private final Set<Expression> differences = new LinkedHashSet<>();
     private final Set<Integer> sides = new LinkedHashSet<>();
 
-    private DifferingLookup() {}
+    private final LookupTree lookups;
+
+    private DifferingLookup(Edge edge) {
+        lookups = new LookupTree(edge.input().root().orElseThrow());
+        edge.input().lookups().forEach(lookups::add);
+    }
 
     /** Conjuncts that hold of each row in which the edges differ, or none. The edges have one input, and columns in one order. */
     static List<Expression> conditions(Edge old, Edge edge) {
-        var search = new DifferingLookup();
+        if (edge.input().lookups().isEmpty()) {
+            return List.of();
+        }
+        var search = new DifferingLookup(edge);
         var top = new Place(true, Set.of());
         Place passed = top.among(common(old.filter(), edge.filter())).ofValue();
-        boolean alike = !edge.input().lookups().isEmpty() && search.compare(old.filter(), edge.filter(), top);
+        boolean alike = search.compare(old.filter(), edge.filter(), top);
         for (int column = 0; alike && column < edge.columns().size(); column++) {
             alike = search.compare(old.columns().get(column), edge.columns().get(column), passed);
         }
@@ -75,7 +104,8 @@ final class DifferingLookup {
                 return compare(without(before, common), without(after, common), place.among(common));
             }
         }
-        return addPart(before, after, place) || compareArguments(before, after, place);
+        return addPart(place.simplified(before), place.simplified(after), place)
+                || compareArguments(before, after, place);
     }
 
     private boolean compareArguments(Expression before, Expression after, Place place) {
@@ -122,13 +152,28 @@ final class DifferingLookup {
             return false;
         }
         Expression differs = place.onlyTruthCounts ? truthDiffers(before, after) : Difference.differ(before, after);
-        if (!place.found.contains(side)
+        if (!isFound(side, place)
                 && !Expressions.fold(Port.settle(differs, side, false)).equals(Expression.FALSE)) {
             return false;
         }
         sides.add(side);
         differences.add(differs);
         return true;
+    }
+
+    private boolean isFound(int side, Place place) {
+        return place.known.stream()
+                .anyMatch(truth -> truth instanceof Expression.Column read
+                        && lookups.leadsTo(side, Port.at(read.index()).side()));
+    }
+
+    /** Whether it has the form CASE WHEN test THEN value END. */
+    private static boolean isGuarded(Expression expression) {
+        return expression instanceof Expression.Call call
+                && call.function() == Function.CASE
+                && call.arguments().size() == 3
+                && call.argument(2) instanceof Expression.Constant otherwise
+                && otherwise.value() == null;
     }
 
     private static Expression truthDiffers(Expression before, Expression after) {

@@ -36,7 +36,9 @@ record EdgePair(Edge old, Edge next, int lookupsApart) {
         for (Lookup own : old.input().lookups()) {
             Lookup lookup = own.hostedOn(sides.get(own.host()));
             sides.add(tree.add(other.lookups().stream()
-                    .filter(each -> each.map(reuse::original, key -> key).equals(lookup))
+                    .filter(each -> each.map(reuse::original, key -> key)
+                            .withWidestKey()
+                            .equals(lookup.withWidestKey()))
                     .findFirst()
                     .orElse(lookup)));
         }

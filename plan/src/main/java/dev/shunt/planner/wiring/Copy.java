@@ -51,7 +51,7 @@ public record Copy(StoreId id, Family family, List<Column> columns) {
             for (int side = Port.at(read.index()).side();
                     side != top;
                     side = lookups.get(side - 1).host()) {
-                path.addFirst(lookups.get(side - 1).hostedOn(Port.LEFT).map(id -> id, ForeignKey::withWidestType));
+                path.addFirst(lookups.get(side - 1).hostedOn(Port.LEFT).withWidestKey());
             }
             path.addFirst(new Lookup(lookups.get(top - 1).store(), List.of()));
             return new Column(List.copyOf(path), ForeignKey.withWidestType(Port.onSide(read, Port.LEFT)));

@@ -49,6 +49,11 @@ public record Lookup(StoreId store, List<Expression> key, Optional<StoreId> refe
         return new Lookup(stores.apply(store), Expressions.each(key, expressions), referrers.map(stores));
     }
 
+    /** It finds the same rows. One that was read back from a copy has this form. */
+    public Lookup withWidestKey() {
+        return map(id -> id, ForeignKey::withWidestType);
+    }
+
     /** Whether the row that it finds is on the shard of its host's row. */
     public boolean liesBeside(Store host, Store target) {
         return host.partitionWidth() == target.partitionWidth()
