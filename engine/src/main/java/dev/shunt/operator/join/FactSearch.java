@@ -57,6 +57,7 @@ final class FactSearch {
         this.shared = shared;
         facts = stores.apply(operator.plan.facts.store);
         untried = operator.plan.required.stream()
+                .filter(_ -> 2 * facts.storedRows() >= shared.sizes().batchRows())
                 .filter(lookup -> lookup.isCopy() ? prefixWidthOfReferrers() > 0 : lookup.sharedWidth > 0)
                 .iterator();
     }
@@ -70,13 +71,13 @@ final class FactSearch {
     }
 
     /** What a reader makes of the facts that may pass, once the search has ended. */
-    BatchCursor then(Function<StoreRows, BatchCursor> reader, WorkContext work) {
+    BatchCursor then(Function<StoreRows, BatchCursor> reader) {
         return new Stages()
-                .then(() -> () -> result == null && step(work) ? WeightedBatch.EMPTY : null)
+                .then(() -> () -> result == null && step() ? WeightedBatch.EMPTY : null)
                 .then(() -> reader.apply(result));
     }
 
-    private synchronized boolean step(WorkContext work) {
+    private synchronized boolean step() {
         if (result == null && attempt == null) {
             attempt = untried.hasNext() ? new Attempt(untried.next()) : null;
             result = attempt == null ? facts : null;
@@ -87,13 +88,11 @@ final class FactSearch {
         // Any other piece that comes here after a failure goes on without it.
         Attempt own = attempt;
         attempt = null;
-        long read = own.context.rowsRead();
         try {
             attempt = own.advance() ? own : null;
         } catch (WorkFailure.OutOfMemory _) {
             // A scan needs none of that memory.
         }
-        work.countRead(own.context.rowsRead() - read);
         if (attempt == null && result == null) {
             own.context.close();
         }
@@ -129,11 +128,13 @@ final class FactSearch {
                 }
                 take(batch.rows(), rows.lastStored().size());
             }
+            return !metMark && found <= mostFound();
+        }
+
+        private long mostFound() {
             double progress = Math.min(1, rowsDone / Math.max(1, stored.storedRows()));
-            return !metMark
-                    && found
-                            <= Math.min(FEW_FACTS, context.sizes().batchRows())
-                                    + facts.storedRows() * (progress / SCANNED_FOR_ONE_FOUND + 1.0 / SHARE_FOUND_EARLY);
+            return Math.min(FEW_FACTS, context.sizes().batchRows())
+                    + (long) (facts.storedRows() * (progress / SCANNED_FOR_ONE_FOUND + 1.0 / SHARE_FOUND_EARLY));
         }
 
         private void take(WeightedBatch passed, int read) {
@@ -150,7 +151,7 @@ final class FactSearch {
         private void follow(Keys keys, int read) {
             var parts = new ArrayList<int[]>();
             int[] all = Vectors.newAscending(keys.size());
-            for (int from = 0, count = (int) Math.max(FEW_FACTS, rowsDone); from < keys.size(); count *= 2) {
+            for (int from = 0, count = (int) Math.max(1, rowsDone); from < keys.size(); count *= 2) {
                 parts.add(Arrays.copyOfRange(all, from, from + Math.min(count, keys.size() - from)));
                 from += parts.getLast().length;
             }
@@ -166,7 +167,9 @@ final class FactSearch {
             int markColumn = keys.width() + prefixWidthOfReferrers();
             var columns = new BitSet();
             columns.set(keys.width(), markColumn + (referrers.mostListed().isPresent() ? 1 : 0));
-            KeyedCursor listed = stores.apply(referrers.id()).lookup(keys, columns, context);
+            // A key that reaches this has too many by itself.
+            int limit = Math.clamp(mostFound() - found + 1, 1, Integer.MAX_VALUE - 1);
+            KeyedCursor listed = stores.apply(referrers.id()).lookupFirst(keys, limit, columns, context);
             return listed.flatMap(some -> {
                 for (int row = 0; columns.get(markColumn) && row < some.size(); row++) {
                     metMark |= some.columns()[markColumn].isTrue(row);

@@ -47,7 +47,7 @@ final class LookedUpRows implements StoreRows {
     BatchCursor readWithKey(List<PositionRange> ranges, int keyWidth, WorkContext work) {
         return search == null
                 ? complete(facts, ranges, keyWidth, work)
-                : search.then(found -> complete(found, ranges, keyWidth, work), work);
+                : search.then(found -> complete(found, ranges, keyWidth, work));
     }
 
     /** @param candidates all facts, or some among which are all that pass */
