@@ -98,6 +98,8 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Views that a rehearsal does not reach are compared on real keys](spot-checks.md)
 - [A folder without a base may undo only its author's migrations](undoing-a-colleagues-migration.md)
 - [Estimates on traces](estimates-on-traces.md)
+- [Over large tables, views are checked on a sample beside the build](checks-on-a-sample.md)
+- [A timeline for each migration](timelines.md)
 - [The critical path of a migration](critical-path-of-a-migration.md)
 - [The disk that a migration takes](disk-that-a-migration-takes.md)
 

@@ -1210,7 +1210,7 @@ In 93,317 transactions, 105,799 reads and 686 changes, no answer was wrong and n
 
 | | Scenario | What happened | Cause |
 |---|---|---|---|
-| (cq) | `elections`, **P6** | The coordinator was killed about 0.6 s into a rebuild of a ranking without a changelog. A checkpoint held the ranking's 92,154 rows, and none of the rows read. The next generation read all 96,618 again, and wrote about 200 | Not traced. As the ranking was not written again, a second backfill may have shared its pass. So a changelog may not be the only cause of what (co) and J3 showed |
+| (cq) | `elections`, **P6** | The coordinator was killed about 0.6 s into a rebuild of a ranking without a changelog. A checkpoint held the ranking's 92,154 rows, and none of the rows read. The next generation read all 96,618 again, and wrote about 200 | The judge's premise is wrong: it takes `ranked` to have one backfill. Its order, `(amount - 1) * shape % 101`, can overflow, so the plan also fills a check, from the same scan and under the same view's name. A checkpoint that holds the ranking attached and the check still running holds no rows read, and the check then scans alone and writes nothing, which is just what was seen. We confirmed the plan, and did not replay the run. The judge is unchanged: it needs the status to count a check's rows apart, as its allowance for two backfills is less strict |
 
 At the same commit the referee with `--faults` gave 0 wrong and 0 short on `larkspur` and `parcels`, once each.
 

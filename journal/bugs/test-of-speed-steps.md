@@ -18,7 +18,7 @@ Now the rows are also tried with copies that differ in one column that the edit 
 Only a check on real keys closes this. Keeping its bounded part for such views, without the scan, would cost little of the gain.
 
 *Done since, in part:* such views get the bounded check when the rehearsal runs beside the build, and that test passes. It shows that the view is handed on, and no test follows it through a cluster. A view that needs a scan does not get one, and a hold or a
-change with a budget gets no check of them, as the log has no place for their names. Both are weaker than at `f18330ba`.
+change with a budget gets no check of them, as the log has no place for their names. Both were weaker than at `f18330ba`, [until all such views were checked again](../checks-on-a-sample.md).
 
 ## The write window's tests, at `efa5d8d7`
 | Test | Verdict |

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.Snapshot;
 import dev.shunt.planner.GraphVersion;
@@ -11,6 +12,7 @@ import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.rehearsal.RehearsalOutcome;
 import dev.shunt.rehearsal.Rehearser;
+import dev.shunt.rehearsal.SampleCheck;
 import dev.shunt.rehearsal.SpotCheck;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.workload.DrawnWrites;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -41,14 +44,14 @@ class RowCountsTest {
     /** As small beside these sizes as the cluster's is beside real ones, so that a check which has to scan does so here. */
     private static final long QUICK_CHECK_ROWS = 1_000;
 
-    /** @param checked the stored rows that the comparison on real keys scans before the swap */
+    /** @param checked the stored rows that the checks on a sample and on real keys read */
     private record Counts(long read, long written, long checked) {
         Stream<Long> all() {
             return Stream.of(read, written, checked);
         }
     }
 
-    private record Step(String name, Plan plan, Graph graph, List<String> unrehearsed) {}
+    private record Step(String name, GraphVersion live, Plan plan, List<ViewDefinition> unrehearsed) {}
 
     private final Planner planner = new Planner();
 
@@ -94,7 +97,13 @@ class RowCountsTest {
         Graph graph = planner.read(sources);
         var rehearser = new Rehearser(live.next(), plan, graph);
         assertThat(rehearser.rehearse(Duration.ofMinutes(5))).isInstanceOf(RehearsalOutcome.Passed.class);
-        return new Step(name, plan, graph, rehearser.unreached());
+        return new Step(
+                name,
+                live.next(),
+                plan,
+                graph.views().stream()
+                        .filter(view -> rehearser.unreached().contains(view.name()))
+                        .toList());
     }
 
     private static List<Counts> carryOut(Workload workload, Plan tables, List<Step> steps) {
@@ -106,6 +115,7 @@ class RowCountsTest {
                             .toList());
             var counts = new ArrayList<Counts>();
             for (Step step : steps) {
+                Sample sample = sample(step, rig);
                 long readBefore = rig.rowsRead();
                 EpochOutcome outcome = rig.fill(step.plan.transition(), Long.MAX_VALUE);
                 long read = rig.rowsRead() - readBefore;
@@ -113,21 +123,36 @@ class RowCountsTest {
                         .mapToLong(Long::longValue)
                         .sum();
                 rig.write(step.plan.next().dataflow(), List.of());
-                counts.add(new Counts(read, written, check(step, rig)));
+                counts.add(new Counts(read, written, sample.rowsScanned + check(step, sample, rig)));
             }
             return counts;
         }
     }
 
-    private static long check(Step step, EngineRig rig) {
+    private record Sample(Map<String, List<Object[]>> examples, long rowsScanned) {}
+
+    /** As a cluster takes it of large tables. */
+    private static Sample sample(Step step, EngineRig rig) {
+        if (step.unrehearsed.isEmpty() || step.plan.work().isEmpty()) {
+            return new Sample(Map.of(), 0);
+        }
+        try (Snapshot snapshot = rig.snapshot(step.live.catalog())) {
+            SampleCheck.Result result = new SampleCheck(step.live, step.plan, step.unrehearsed).run(snapshot);
+            assertThat(result.wrong()).as(step.name).isEmpty();
+            return new Sample(result.examples(), snapshot.rowsScanned());
+        }
+    }
+
+    private static long check(Step step, Sample sample, EngineRig rig) {
         try (Snapshot snapshot = rig.snapshot(step.plan.next().catalog())) {
             var check = new SpotCheck(
                     snapshot, step.plan.next().dataflow().storesById().keySet(), QUICK_CHECK_ROWS);
-            step.graph.views().stream()
-                    .filter(view -> step.unrehearsed.contains(view.name()))
-                    .forEach(view -> assertThat(check.compare(view))
-                            .as("%s in %s", view.name(), step.name)
-                            .isNotInstanceOf(SpotCheck.Outcome.Different.class));
+            for (ViewDefinition view : step.unrehearsed) {
+                List<Object[]> examples = sample.examples.get(view.name());
+                assertThat(examples == null ? check.compare(view) : check.compareByKeys(view, examples))
+                        .as("%s in %s", view.name(), step.name)
+                        .isNotInstanceOf(SpotCheck.Outcome.Different.class);
+            }
             return snapshot.rowsScanned();
         }
     }

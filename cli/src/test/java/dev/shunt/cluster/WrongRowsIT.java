@@ -3,6 +3,7 @@ package dev.shunt.cluster;
 import static dev.shunt.cluster.FaultyBuild.MISREAD;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.junit.jupiter.api.Assertions.assertDoesNotThrow;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MigrationApi.PlanReply;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** What the commands make of wrong rows, wrong plans and failing views, on a node that runs a {@link FaultyBuild}. */
@@ -35,6 +37,7 @@ class WrongRowsIT {
     private static final String GRAPH = """
             CREATE TABLE sales (id INT PRIMARY KEY, shop INT, kind INT, code TEXT);
             CREATE TABLE parts (id INT PRIMARY KEY, n INT);
+            CREATE TABLE visits (id INT PRIMARY KEY, shop INT, kind INT);
             CREATE MATERIALIZED VIEW by_code AS SELECT reverse(code) AS code, count(*) AS n FROM sales GROUP BY 1;
             CREATE MATERIALIZED VIEW last_code AS SELECT max(code) AS code FROM by_code;
             CREATE MATERIALIZED VIEW by_shop AS SELECT shop, count(*) AS n FROM sales GROUP BY shop;
@@ -155,6 +158,43 @@ class WrongRowsIT {
         cluster.apply(added.formatted(""), "--retain", "0");
         assertThat(query("TABLE huge")).containsExactly("1");
         cluster.apply(GRAPH, "--retain", "0");
+    }
+
+    /** Only the search reaches the view, and only one real row in 500 shows the mistake. The sales are scanned, and the visits sampled. */
+    @ParameterizedTest
+    @CsvSource({"sales, false", "visits, true"})
+    void norDoesOneThatOnlyRareValuesShow(String table, boolean isLarge) throws SQLException {
+        for (int part = 0; isLarge && part < 20; part++) {
+            execute(IntStream.range(part * SALES, (part + 1) * SALES)
+                    .mapToObj("(%d, 1, 1)"::formatted)
+                    .collect(Collectors.joining(",", "INSERT INTO visits VALUES ", "")));
+        }
+        String added = GRAPH
+                + "CREATE MATERIALIZED VIEW rare AS SELECT kind, sum(id) FILTER (WHERE (id + shop * kind) %% 500 <> 377 * abs(kind) %s) AS n FROM "
+                + table + " WHERE id > (abs(shop) + 1) * 90 GROUP BY kind";
+        String wrong = cluster.graph(added.formatted(MISREAD)).toString();
+        cluster.apply(GRAPH + "CREATE MATERIALIZED VIEW ids AS SELECT id FROM parts", "--retain", "0");
+        long version = cluster.status().liveVersion();
+
+        for (Result applied : List.of(
+                cluster.shunt("apply", wrong, "--yes"), cluster.shunt("apply", wrong, "--yes", "--window", "1h"))) {
+            assertThat(applied.exit()).as("%s", applied).isEqualTo(Exit.ROLLED_BACK);
+            assertThat(applied.out()).contains("on real rows the new rare differs from its SQL");
+        }
+        cluster.shunt("apply", wrong, "--yes", "--hold");
+        assertThat(cluster.shunt("promote").exit()).isEqualTo(Exit.ROLLED_BACK);
+        assertThat(cluster.status().liveVersion()).isEqualTo(version);
+
+        MigrationReport right = cluster.apply(added.formatted(""), "--retain", "0");
+        assertThat(right.detail()).isEmpty();
+        assertThat(logOfTheNode()
+                        .contains("migration %d: compared 1 of 1 unrehearsed views on a sample".formatted(right.id())))
+                .isEqualTo(isLarge);
+        cluster.apply(GRAPH, "--retain", "0");
+    }
+
+    private static String logOfTheNode() {
+        return assertDoesNotThrow(() -> Files.readString(folder.resolve("cluster/node-0/node.log")));
     }
 
     @Test

@@ -113,7 +113,7 @@ final class Coordinator {
         migrations = new Migrations(
                 term,
                 generations,
-                new SpotChecks(term, surroundings.planner(), rehearsals, reader),
+                new SpotChecks(term, surroundings.planner(), rehearsals, surveyor, reader),
                 surroundings.planner());
         var starter = new Starter(term);
         queue = new QueueRunner(term, admissions, starter, semantics);

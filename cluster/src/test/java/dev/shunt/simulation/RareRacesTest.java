@@ -125,7 +125,7 @@ class RareRacesTest {
         var migrations = new Migrations(
                 term,
                 new Generations(term, new Roster(term), null, null, null),
-                new SpotChecks(term, planner, new LateRehearsals(term, planner), Optional.empty()),
+                new SpotChecks(term, planner, new LateRehearsals(term, planner), null, Optional.empty()),
                 planner);
 
         migrations.review(beforeItsEnd);

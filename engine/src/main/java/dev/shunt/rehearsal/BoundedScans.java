@@ -20,13 +20,23 @@ import java.util.Random;
  * Scans of a snapshot that pay for each stored row from an allowance.
  *
  * @param order if present, it shuffles the rows of each scan
- * @param wantsAllRows whether its queries are read to their end
  */
-record BoundedScans(Snapshot snapshot, ScanAllowance allowance, Optional<Random> order, boolean wantsAllRows)
+record BoundedScans(Snapshot snapshot, ScanAllowance allowance, Optional<Random> order, Use use)
         implements NextSnapshot.Scans {
+    enum Use {
+        FIRST_ROWS,
+        /** Its queries are read to their end. */
+        ALL_ROWS,
+        /** So are these, but the tables are known to be large. A scan without a key fails at once. */
+        BY_KEY
+    }
+
     @Override
     public RowCursor scan(Flow flow, List<Object> keyPrefix) {
-        if (wantsAllRows && keyPrefix.isEmpty()) {
+        if (use == Use.BY_KEY && keyPrefix.isEmpty()) {
+            throw ScanAllowance.exceeded();
+        }
+        if (use == Use.ALL_ROWS && keyPrefix.isEmpty()) {
             allowance.checkWhole(flow.source());
         }
         RowCursor rows = counted(flow, keyPrefix);

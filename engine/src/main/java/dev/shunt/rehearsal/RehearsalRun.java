@@ -20,10 +20,12 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletionException;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 
@@ -37,16 +39,46 @@ final class RehearsalRun {
     private final Excerpt excerpt;
     private final RandomRows rows;
     private final Reproduction reproduction;
-    private final Set<String> compared;
+    private final BiConsumer<String, List<Object[]>> compared;
 
     /** The views that it compares while they have rows are added to {@code compared}. */
     RehearsalRun(GraphVersion live, GraphVersion next, Excerpt excerpt, RandomRows rows, Set<String> compared) {
+        this(live, next, excerpt, rows, (view, _) -> compared.add(view));
+    }
+
+    private RehearsalRun(
+            GraphVersion live,
+            GraphVersion next,
+            Excerpt excerpt,
+            RandomRows rows,
+            BiConsumer<String, List<Object[]>> compared) {
         this.live = live;
         this.next = next;
         this.excerpt = excerpt;
         this.compared = compared;
         this.rows = rows;
         reproduction = new Reproduction(live, next);
+    }
+
+    /**
+     * Migrates tables that hold these rows, and compares once. No row is made up, and none goes into a script for the log.
+     * Throws whatever the engine does, as the rows may just be too many.
+     */
+    static Optional<WrongView> onRealRows(
+            GraphVersion live,
+            GraphVersion next,
+            Excerpt excerpt,
+            List<RowChange> real,
+            BiConsumer<String, List<Object[]>> compared) {
+        try (var sandbox = new Sandbox()) {
+            sandbox.fill(excerpt.before(), List.of());
+            sandbox.write(excerpt.before(), real);
+            sandbox.fill(excerpt.transition(), List.of());
+            sandbox.write(excerpt.after(), List.of());
+            return new RehearsalRun(live, next, excerpt, new RandomRows(ValueMix.PLAIN, 0, Map.of(), 0), compared)
+                    .compareAll(sandbox)
+                    .map(failed -> new WrongView(failed.view(), failed.problem()));
+        }
     }
 
     /** Throws whatever the engine does on the live version, as that says nothing of the plan. */
@@ -172,7 +204,7 @@ final class RehearsalRun {
                     : Optional.empty();
         }
         if (!actual.get().isEmpty()) {
-            compared.add(view.name());
+            compared.accept(view.name(), actual.get());
         }
         return Optional.empty();
     }

@@ -24,6 +24,7 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -43,12 +44,13 @@ public final class Rehearser {
     private static final int MOST_CROWDS = 8;
     private static final int DRAWS_TO_CONFIRM = 20;
     /** The first build of a larger graph is rehearsed as far as this. */
-    private static final int MOST_VIEWS = 300;
+    static final int MOST_VIEWS = 300;
 
     /** For a single run that does not end, as over a product of many tables. */
     private static final Duration LONGEST_BESIDE_A_BUILD = Duration.ofMinutes(1);
 
-    static final CompletableFuture<Void> NO_BUILD = CompletableFuture.completedFuture(null);
+    /** A run with a crowd has far more rows than others. */
+    private static final int STEPS_FOR_A_CROWD = 1_000;
 
     private final GraphVersion live;
     private final Plan plan;
@@ -57,6 +59,8 @@ public final class Rehearser {
     private final Excerpt excerpt;
     private final Set<String> compared = ConcurrentHashMap.newKeySet();
     private final Set<String> reachedBySearch = ConcurrentHashMap.newKeySet();
+
+    private volatile Steps steps = Steps.unlimited();
 
     /** Also those that were found while another run used up the time. */
     private final Queue<RehearsalOutcome.Failed> failures = new ConcurrentLinkedQueue<>();
@@ -71,7 +75,10 @@ public final class Rehearser {
                 Excerpt.of(live, plan, affected.stream().limit(MOST_VIEWS).toList());
     }
 
-    /** The views that the plan could alter, and that no rehearsal so far has compared while they had rows. The edited come first. */
+    /**
+     * The views that the plan could alter, and that no run on drawn rows has compared while they had rows. The edited come first.
+     * They are left to a {@link SpotCheck} even if they were {@link #sought}.
+     */
     public List<String> unreached() {
         return affected.stream()
                 .map(ViewDefinition::name)
@@ -79,31 +86,36 @@ public final class Rehearser {
                 .toList();
     }
 
-    /** The views that only a search for rows has reached. Those rows are few, and miss mistakes that only rare values show. */
+    /** Those that a search for rows has then reached. Such rows are few, and miss mistakes that only rare values show. */
     public List<String> sought() {
-        return affected.stream()
-                .map(ViewDefinition::name)
-                .filter(view -> compared.contains(view) && reachedBySearch.contains(view))
-                .toList();
+        return unreached().stream().filter(reachedBySearch::contains).toList();
     }
 
-    /** What has not been compared when the time is up counts as passed. */
+    /** Makes every run that may reach a view. What has not been compared when the time is up counts as passed. */
     public RehearsalOutcome rehearse(Duration limit) {
-        return rehearse(limit, NO_BUILD);
+        return rehearse(Steps.unlimited(), limit, _ -> {});
     }
 
-    /** The time is not up before the plan's state has been {@code built}, as nobody waits for the rehearsal until then. */
-    RehearsalOutcome rehearse(Duration limit, CompletableFuture<Void> built) {
+    /**
+     * The first run is always made.
+     *
+     * @param limit for a run that does not end. It is not up before the plan's state has been built
+     * @param drawn is told the views that stay {@link #unreached}, if no run on drawn rows fails. The search goes on after that
+     */
+    RehearsalOutcome rehearse(Steps allowed, Duration limit, Consumer<List<String>> drawn) {
+        steps = allowed;
         return within(
                 limit,
-                built,
                 () -> findHeldLiveStore()
                         .or(() -> run(ValueMix.AWKWARD, 0))
                         .or(this::runWithEasyHashes)
-                        .or(this::runWithSoughtRows)
                         .or(() -> sideBySide(
                                 MOST_DRAWS - 1, () -> !hasComparedMost(), draw -> run(ValueMix.PLAIN, draw + 1)))
-                        .or(this::runWithCrowds));
+                        .or(this::runWithCrowds)
+                        .or(() -> {
+                            drawn.accept(unreached());
+                            return runWithSoughtRows();
+                        }));
     }
 
     /** No comparison after the swap could show this. */
@@ -118,21 +130,21 @@ public final class Rehearser {
 
     /** Rows that suit one view may empty another, so each round looks for those that are left. */
     private Optional<RehearsalOutcome.Failed> runWithSoughtRows() {
-        if (hasComparedAll()) {
+        if (hasComparedAll() || !steps.areLeft()) {
             return Optional.empty();
         }
-        var search = new RowSearch(new BothVersions(live, plan.next(), desired));
-        for (int round = 0; round < MOST_SEARCHES && !hasComparedAll(); round++) {
+        var search = new RowSearch(new BothVersions(live, plan.next(), desired), steps);
+        for (int round = 0; round < MOST_SEARCHES && !hasComparedAll() && steps.areLeft(); round++) {
             Excerpt rest = uncompared();
             var tests = testsIn(rest, plan.next());
             var rows = new RandomRows(ValueMix.PLAIN, KEYS, tests, round);
             var rowsForCopies = new RandomRows(ValueMix.PLAIN, KEYS, tests, round);
-            int known = compared.size();
+            int known = reachedBySearch.size();
             Optional<RehearsalOutcome.Failed> failed = search.rowsFor(rest.views(), rows)
                     .flatMap(found -> run(rest, rows, found, search)
                             .or(() -> search.withCopies(found, rowsForCopies)
                                     .flatMap(more -> run(rest, rowsForCopies, more, search))));
-            if (failed.isPresent() || compared.size() == known) {
+            if (failed.isPresent() || reachedBySearch.size() == known) {
                 return failed;
             }
         }
@@ -142,12 +154,12 @@ public final class Rehearser {
     private Optional<RehearsalOutcome.Failed> run(Excerpt part, RandomRows rows, DrawnGraph found, RowSearch search) {
         try {
             var equal = new HashSet<String>();
+            steps.take(part.width());
             Optional<RehearsalOutcome.Failed> failed =
                     new RehearsalRun(live, plan.next(), part, rows, equal).runOn(found);
             for (String view : equal) {
                 if (!compared.contains(view) && search.isTelling(view, found)) {
                     reachedBySearch.add(view);
-                    compared.add(view);
                 }
             }
             return failed;
@@ -166,7 +178,7 @@ public final class Rehearser {
                 live,
                 plan,
                 excerpt.views().stream()
-                        .filter(view -> !compared.contains(view.name()))
+                        .filter(view -> !compared.contains(view.name()) && !reachedBySearch.contains(view.name()))
                         .toList());
     }
 
@@ -185,7 +197,7 @@ public final class Rehearser {
 
     private Optional<RehearsalOutcome.Failed> sideBySide(
             int runs, BooleanSupplier wanted, IntFunction<Optional<RehearsalOutcome.Failed>> run) {
-        return Lanes.OF_THIS_PROCESS.firstFinding(runs, wanted, number -> {
+        return Lanes.OF_THIS_PROCESS.firstFinding(runs, () -> wanted.getAsBoolean() && steps.areLeft(), number -> {
             Optional<RehearsalOutcome.Failed> failed = guarded(() -> run.apply(number));
             failed.ifPresent(failures::add);
             return failed;
@@ -197,6 +209,7 @@ public final class Rehearser {
     }
 
     private Optional<RehearsalOutcome.Failed> run(Excerpt part, Crowd crowd, int seed) {
+        steps.take(part.width() + STEPS_FOR_A_CROWD);
         try {
             var rows = new RandomRows(ValueMix.PLAIN, KEYS, testsIn(part, plan.next()), seed);
             return new RehearsalRun(live, plan.next(), part, rows.with(crowd), compared).run();
@@ -213,7 +226,9 @@ public final class Rehearser {
         for (EasyHash hash : EasyHash.of(excerpt, desired)) {
             GraphVersion next = withHash(hash, plan.next());
             for (int draw = 0;
-                    draw < MOST_DRAWS && !(hash.isLookedFor() ? hasComparedAll() : hasComparedMost());
+                    draw < MOST_DRAWS
+                            && steps.areLeft()
+                            && !(hash.isLookedFor() ? hasComparedAll() : hasComparedMost());
                     draw++) {
                 Optional<RehearsalOutcome.Failed> failed = run(next, excerpt.rewrite(hash), ValueMix.PLAIN, draw);
                 if (failed.isPresent()) {
@@ -246,7 +261,6 @@ public final class Rehearser {
     RehearsalOutcome rehearsePlainly(Duration limit) {
         return within(
                 limit,
-                NO_BUILD,
                 () -> IntStream.range(0, DRAWS_TO_CONFIRM)
                         .mapToObj(seed -> run(ValueMix.PLAIN, seed))
                         .flatMap(Optional::stream)
@@ -256,7 +270,11 @@ public final class Rehearser {
     }
 
     private boolean hasComparedAll() {
-        return compared.size() == excerpt.views().size();
+        return reached() == excerpt.views().size();
+    }
+
+    private int reached() {
+        return compared.size() + sought().size();
     }
 
     /** A view that stayed empty has shown nothing, and one whose text is edited has the most to show. */
@@ -273,6 +291,7 @@ public final class Rehearser {
 
     private Optional<RehearsalOutcome.Failed> run(GraphVersion next, Excerpt part, ValueMix mix, int seed) {
         for (int keys : List.of(KEYS, FEW_KEYS)) {
+            steps.take(part.width());
             try {
                 var rows = new RandomRows(mix, keys, testsIn(part, next), seed);
                 return new RehearsalRun(live, next, part, rows, compared).run();
@@ -283,8 +302,7 @@ public final class Rehearser {
         return Optional.empty();
     }
 
-    private RehearsalOutcome within(
-            Duration limit, CompletableFuture<Void> built, Supplier<Optional<RehearsalOutcome.Failed>> rehearsal) {
+    private RehearsalOutcome within(Duration limit, Supplier<Optional<RehearsalOutcome.Failed>> rehearsal) {
         if (!excerpt.views().isEmpty()) {
             var ended = new CompletableFuture<Void>();
             var task = new FutureTask<>(() -> guarded(rehearsal)) {
@@ -296,7 +314,8 @@ public final class Rehearser {
             long start = System.nanoTime();
             Thread.ofPlatform().name("rehearsal").daemon().start(task);
             try {
-                CompletableFuture.anyOf(ended, built).get(LONGEST_BESIDE_A_BUILD.toMillis(), TimeUnit.MILLISECONDS);
+                CompletableFuture.anyOf(ended, steps.built())
+                        .get(LONGEST_BESIDE_A_BUILD.toMillis(), TimeUnit.MILLISECONDS);
                 Optional<RehearsalOutcome.Failed> failed =
                         task.get(limit.toNanos() - (System.nanoTime() - start), TimeUnit.NANOSECONDS);
                 if (failed.isPresent()) {
@@ -317,6 +336,6 @@ public final class Rehearser {
                 task.cancel(true);
             }
         }
-        return new RehearsalOutcome.Passed(excerpt.views().size(), compared.size());
+        return new RehearsalOutcome.Passed(excerpt.views().size(), reached());
     }
 }

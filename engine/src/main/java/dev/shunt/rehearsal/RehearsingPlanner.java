@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -24,9 +25,13 @@ public final class RehearsingPlanner {
     private static final Logger LOG = LoggerFactory.getLogger(RehearsingPlanner.class);
 
     /** A change that touches no row must be live within a second. */
-    private static final Duration LIMIT_WITHOUT_WORK = Duration.ofMillis(500);
+    private static final int STEPS_WITHOUT_WORK = 1_000;
 
-    private static final Duration LIMIT = Duration.ofSeconds(2);
+    private static final int STEPS = 5_000;
+
+    /** Several times what a step takes on a cold and busy machine. It is for a run that does not end, as over a product of many tables. */
+    private static final Duration LONGEST_STEP = Duration.ofMillis(2);
+
     /** Once a plan has failed, the next is not let through for want of time. */
     private static final Duration LIMIT_AFTER_A_FAILURE = Duration.ofSeconds(20);
 
@@ -67,16 +72,26 @@ public final class RehearsingPlanner {
         if (plan.tables().isEmpty()) {
             return new Rehearsed(Optional.empty(), List.of());
         }
-        Verdict verdict = judge(planner, live, plan, Rehearser.NO_BUILD);
+        Verdict verdict = judge(planner, live, plan, CompletableFuture.completedFuture(null), _ -> {});
         return verdict.failure
                 .map(wrong -> replace(plan, wrong))
                 .orElseGet(() -> new Rehearsed(Optional.empty(), verdict.unreached));
     }
 
-    /** Only rehearses the plan, and looks for no other. It may go on for as long as the plan's state has not been {@code built}. */
-    public static Verdict judge(Planner planner, GraphVersion live, Plan plan, CompletableFuture<Void> built) {
+    /**
+     * Only rehearses the plan, and looks for no other. It may go on for as long as the plan's state has not been {@code built}.
+     *
+     * @param unreached may be told those of the verdict early, though that can still be a failure
+     */
+    public static Verdict judge(
+            Planner planner,
+            GraphVersion live,
+            Plan plan,
+            CompletableFuture<Void> built,
+            Consumer<List<String>> unreached) {
         var rehearser = new Rehearser(live, plan, planner.read(plan.next().sources()));
-        if (!(rehearser.rehearse(plan.work().isEmpty() ? LIMIT_WITHOUT_WORK : LIMIT, built)
+        int steps = plan.work().isEmpty() ? STEPS_WITHOUT_WORK : STEPS;
+        if (!(rehearser.rehearse(new Steps(steps, built), LONGEST_STEP.multipliedBy(steps), unreached)
                 instanceof RehearsalOutcome.Failed failed)) {
             return new Verdict(Optional.empty(), rehearser.unreached(), rehearser.sought());
         }

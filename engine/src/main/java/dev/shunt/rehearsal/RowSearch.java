@@ -47,9 +47,11 @@ final class RowSearch {
     private final BothVersions versions;
     private final Map<String, Relation> queries;
     private final Random random = new Random(1);
+    private final Steps ofTheRehearsal;
     private int steps;
 
-    RowSearch(BothVersions versions) {
+    RowSearch(BothVersions versions, Steps ofTheRehearsal) {
+        this.ofTheRehearsal = ofTheRehearsal;
         this.versions = versions;
         queries = versions.queries();
     }
@@ -59,7 +61,10 @@ final class RowSearch {
         var tables = new HashMap<String, List<Object[]>>();
         new TreeMap<>(versions.catalog().tables())
                 .forEach((name, table) -> tables.put(name, withUniqueKeys(table, rows.likelyRows(table))));
-        var graph = new DrawnGraph(versions.catalog(), queries, tables, taken -> steps += taken);
+        var graph = new DrawnGraph(versions.catalog(), queries, tables, taken -> {
+            steps += taken;
+            ofTheRehearsal.take(taken);
+        });
         var round = new Round(rows, new ArrayList<>(), new HashSet<>());
         boolean hasFoundAny = false;
         for (ViewDefinition view : views) {
@@ -135,7 +140,7 @@ final class RowSearch {
     private record Round(RandomRows rows, List<String> won, Set<String> givenUp) {}
 
     private boolean hasStepsLeft() {
-        return steps < MOST_STEPS;
+        return steps < MOST_STEPS && ofTheRehearsal.areLeft();
     }
 
     private boolean losesAny(Round round, DrawnGraph graph) {

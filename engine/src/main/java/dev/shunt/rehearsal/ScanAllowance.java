@@ -75,7 +75,7 @@ final class ScanAllowance {
         }
     }
 
-    private static SqlException exceeded() {
+    static SqlException exceeded() {
         return new SqlException(SqlState.OUT_OF_MEMORY, "too many rows for a spot check");
     }
 }

@@ -14,6 +14,7 @@ import dev.shunt.expression.Function;
 import dev.shunt.inspect.Definitions;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.MemoryAllowance;
+import dev.shunt.rehearsal.BoundedScans.Use;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Lists;
 import dev.shunt.value.RowCursor;
@@ -128,10 +129,34 @@ public final class SpotCheck {
                             view,
                             () -> compareOnKeys(
                                     view,
-                                    bounded(allowance, Optional.empty(), false),
-                                    bounded(allowance, Optional.empty(), true))));
+                                    bounded(allowance, Optional.empty(), Use.FIRST_ROWS),
+                                    bounded(allowance, Optional.empty(), Use.ALL_ROWS))));
         }
         return withinAllowance.get(view.name());
+    }
+
+    /**
+     * Compares on the keys of these rows, if all its inputs can be read by key. It draws on the allowance, and scans nothing.
+     *
+     * @throws SqlException if the snapshot has lost its point
+     */
+    public Outcome compareByKeys(ViewDefinition view, List<Object[]> examples) {
+        Snapshot byKey = bounded(allowance, Optional.empty(), Use.BY_KEY);
+        return undecidedIfTooMuch(view, () -> {
+            Relation definition =
+                    Definitions.atTimeOf(new NextSnapshot(snapshot, complete, Optional.empty()), view.query());
+            List<Expression> keys = keysOf(examples, definition);
+            var stored = new Relation.Scan(view.name(), definition.types());
+            return judge(Relations.filter(definition, keys), readSides(definition, stored, keys, byKey));
+        });
+    }
+
+    /** Enough of a view's rows to take keys from. */
+    static List<Object[]> someOf(List<Object[]> rows) {
+        int count = Math.min(rows.size(), KEYS_FROM_EACH_SIDE);
+        return IntStream.range(0, count)
+                .mapToObj(index -> rows.get(index * rows.size() / count))
+                .toList();
     }
 
     private static Outcome undecidedIfTooMuch(ViewDefinition view, Supplier<Outcome> comparison) {
@@ -241,14 +266,14 @@ public final class SpotCheck {
                         .anyMatch(ties -> !rowsOf(ties, unbounded).isEmpty())
                 || (Definitions.choosesAmongEqualValues(plain)
                         && IntStream.range(0, PlainEvaluation.OTHER_ORDERS)
-                                .mapToObj(seed ->
-                                        bounded(new ScanAllowance(mostRows), Optional.of(new Random(seed)), true))
+                                .mapToObj(seed -> bounded(
+                                        new ScanAllowance(mostRows), Optional.of(new Random(seed)), Use.ALL_ROWS))
                                 .anyMatch(shuffled -> !RowDifference.between(answer, rowsOf(plain, shuffled))
                                         .isEmpty()));
     }
 
-    private Snapshot bounded(ScanAllowance rows, Optional<Random> order, boolean wantsAllRows) {
-        return new NextSnapshot(snapshot, complete, Optional.of(new BoundedScans(snapshot, rows, order, wantsAllRows)));
+    private Snapshot bounded(ScanAllowance rows, Optional<Random> order, Use use) {
+        return new NextSnapshot(snapshot, complete, Optional.of(new BoundedScans(snapshot, rows, order, use)));
     }
 
     private static List<Object[]> rowsOf(Relation query, Snapshot rows) {

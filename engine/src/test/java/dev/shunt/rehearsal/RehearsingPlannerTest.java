@@ -28,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A wrong rule is stood in for by planning other SQL than the plan claims to be for, or by damaging its transition. */
@@ -103,8 +104,23 @@ class RehearsingPlannerTest {
         var rehearser =
                 new Rehearser(first.next(), wrong, planner.read(wrong.next().sources()));
 
-        assertThat(rehearser.rehearse(Duration.ZERO, new CompletableFuture<>()))
+        assertThat(rehearser.rehearse(new Steps(0, new CompletableFuture<>()), Duration.ZERO, _ -> {}))
                 .isInstanceOf(RehearsalOutcome.Failed.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 0", "5000, 3"})
+    void stepsLimitItOnceSomebodyWaits(int steps, int compared) {
+        Plan plan = plan(planner, "amount > (abs(shop) + 1) * 600");
+        var rehearser =
+                new Rehearser(first.next(), plan, planner.read(plan.next().sources()));
+
+        assertThat(rehearser.rehearse(
+                        new Steps(steps, CompletableFuture.completedFuture(null)), Duration.ofHours(1), _ -> {}))
+                .isEqualTo(new RehearsalOutcome.Passed(3, compared));
+        assertThat(rehearser.unreached())
+                .as("what a search reaches is checked too")
+                .hasSize(3);
     }
 
     @Test

@@ -85,8 +85,7 @@ class SpotCheckTest {
 
         var rehearser = new Rehearser(live.next(), wrong, planner.read(graph(edited)));
         return rehearser.rehearse(Duration.ofMinutes(1)) instanceof RehearsalOutcome.Failed
-                || rehearser.unreached().contains("v")
-                || rehearser.sought().contains("v");
+                || rehearser.unreached().contains("v");
     }
 
     @ParameterizedTest
@@ -131,6 +130,21 @@ class SpotCheckTest {
 
         assertThat(check(view.formatted(1), plan(view.formatted(2)), ORDERS / 2, SpotCheck::compareQuickly))
                 .isInstanceOf(Outcome.Different.class);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"id, true", "amount, false"})
+    void aViewThatWasComparedOnASampleIsReadOnlyByKey(String key, boolean isStoredKey) {
+        start("TABLE shops");
+        String view = "SELECT " + key + ", count(*) + %d FROM orders GROUP BY 1";
+        List<Object[]> examples = List.<Object[]>of(new Object[] {7L, 0L});
+
+        assertThat(check(
+                        view.formatted(1),
+                        plan(view.formatted(2)),
+                        ENOUGH_ROWS,
+                        (check, own) -> check.compareByKeys(own, examples)))
+                .isInstanceOf(isStoredKey ? Outcome.Different.class : Outcome.Undecided.class);
     }
 
     @Test

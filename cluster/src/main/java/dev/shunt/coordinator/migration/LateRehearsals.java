@@ -33,7 +33,12 @@ public final class LateRehearsals {
     private static final Logger LOG = LoggerFactory.getLogger(LateRehearsals.class);
 
     /** @param built is completed once only the rehearsal's own limit is to keep it going */
-    private record Started(Plan plan, CompletableFuture<Void> built, CompletableFuture<Verdict> verdict, Spans spans) {}
+    private record Started(
+            Plan plan,
+            CompletableFuture<Void> built,
+            CompletableFuture<List<String>> unreached,
+            CompletableFuture<Verdict> verdict,
+            Spans spans) {}
 
     private final LeaderTerm term;
     private final Planner planner;
@@ -41,6 +46,7 @@ public final class LateRehearsals {
     private final Set<PlanId> underWay = new HashSet<>();
     private final Map<PlanId, Started> besideABuild = new HashMap<>();
     private final Map<PlanId, Verdict> verdicts = new HashMap<>();
+    private final Map<PlanId, CompletableFuture<List<String>>> unreached = new HashMap<>();
 
     public LateRehearsals(LeaderTerm term, Planner planner) {
         this.term = term;
@@ -59,11 +65,14 @@ public final class LateRehearsals {
             built.complete(null);
         }
         Spans spans = term.timelines().newSpans();
+        var left = new CompletableFuture<List<String>>();
         return new Started(
                 plan,
                 built,
+                left,
                 term.asElasticWork(() -> spans.time(
-                        Timeline.Kind.REHEARSAL, () -> RehearsingPlanner.judge(planner, live, overLive.get(), built))),
+                        Timeline.Kind.REHEARSAL,
+                        () -> RehearsingPlanner.judge(planner, live, overLive.get(), built, left::complete))),
                 spans);
     }
 
@@ -71,16 +80,23 @@ public final class LateRehearsals {
         rehearsal.built.complete(null);
     }
 
-    /** The views that its rehearsal did not compare. Empty until it has passed one. */
+    boolean hasPassed(RunningMigration running) {
+        return !running.migration().awaitsRehearsal()
+                || Optional.ofNullable(verdicts.get(PlanId.of(running)))
+                        .filter(verdict -> verdict.failure().isEmpty())
+                        .isPresent();
+    }
+
+    /** The views to check on real rows. Empty until that is known, which may be before its rehearsal has passed. */
     Optional<List<String>> unreached(RunningMigration running) {
         return running.migration().awaitsRehearsal()
-                ? Optional.ofNullable(verdicts.get(PlanId.of(running)))
-                        .filter(verdict -> verdict.failure().isEmpty())
-                        .map(Verdict::unreached)
+                ? Optional.ofNullable(unreached.get(PlanId.of(running)))
+                        .filter(CompletableFuture::isDone)
+                        .map(CompletableFuture::join)
                 : Optional.of(running.migration().unrehearsed().orElse(List.of()));
     }
 
-    /** The views that only its rehearsal's search has reached. The log does not keep them for one that was rehearsed before it began. */
+    /** Those of them that its rehearsal's search has reached. The log does not keep them for one that was rehearsed before it began. */
     List<String> sought(RunningMigration running) {
         return Optional.ofNullable(verdicts.get(PlanId.of(running)))
                 .map(Verdict::sought)
@@ -89,10 +105,11 @@ public final class LateRehearsals {
 
     void review(Journal journal) {
         verdicts.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
+        unreached.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
         hurryThoseAwaited(journal);
         for (RunningMigration running : journal.filling()) {
             PlanId plan = PlanId.of(running);
-            if (unreached(running).isPresent() || !underWay.add(plan)) {
+            if (hasPassed(running) || !underWay.add(plan)) {
                 continue;
             }
             if (verdicts.containsKey(plan)) {
@@ -124,11 +141,13 @@ public final class LateRehearsals {
         }
         Started rehearsal = own.orElseGet(() -> start(journal.live(), running.plan(), () -> rebased(running, journal)));
         besideABuild.put(plan, rehearsal);
+        unreached.put(plan, rehearsal.unreached);
         term.await(
                 rehearsal.verdict,
                 verdict -> {
                     term.timelines().add(plan.migration(), rehearsal.spans);
                     verdicts.put(plan, verdict);
+                    rehearsal.unreached.complete(verdict.unreached());
                     underWay.remove(plan);
                 },
                 failure -> {
@@ -143,7 +162,7 @@ public final class LateRehearsals {
     }
 
     /** Another version may have gone live since it was planned. */
-    private static Plan rebased(RunningMigration running, Journal journal) {
+    static Plan rebased(RunningMigration running, Journal journal) {
         Plan plan = running.plan();
         return new Plan(
                 plan.tables(),

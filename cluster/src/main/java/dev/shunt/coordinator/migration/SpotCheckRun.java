@@ -8,11 +8,13 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.loop.Urgency;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.VersionReader;
 import dev.shunt.rehearsal.SpotCheck;
+import dev.shunt.rehearsal.WrongView;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -37,16 +39,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * One attempt to compare a migration's unrehearsed views, at one point. All are tried within a number of rows. Those that
- * need more then have their inputs scanned, one view at a time. See journal/spot-checks.md.
+ * need more then have their inputs scanned, unless they were compared on a sample. See journal/spot-checks.md.
  *
- * @param sought further views, which a rehearsal has compared on few rows. They are only tried within that number
+ * @param sampled some rows of each view that a {@link dev.shunt.rehearsal.SampleCheck} has compared. It is only read by their keys
  * @param afterFailover whether the shards have only just begun to serve again, and so answer slowly
  */
 record SpotCheckRun(
         Journal journal,
         RunningMigration running,
         List<String> names,
-        List<String> sought,
+        Map<String, List<Object[]>> sampled,
         Planner planner,
         VersionReader reader,
         boolean afterFailover,
@@ -65,8 +67,8 @@ record SpotCheckRun(
     /** @param difference the reason to roll back */
     record Result(Optional<String> difference, List<String> undecided) {}
 
-    /** Whether the epoch has all the new state, beside the version that was live when this began. */
-    boolean canRead(Publication epoch) {
+    /** Whether the epoch has all the new state, beside the version that is live in this journal. */
+    static boolean canRead(Publication epoch, Journal journal, RunningMigration running) {
         Migration migration = running.migration();
         return epoch.version() == journal.live().number()
                 && (migration.hold()
@@ -74,8 +76,16 @@ record SpotCheckRun(
                         : !migration.needsFilling() || epoch.filled().contains(migration.id()));
     }
 
-    List<String> allNames() {
-        return Stream.concat(names.stream(), sought.stream()).toList();
+    List<String> unsampled() {
+        return names.stream().filter(view -> !sampled.containsKey(view)).toList();
+    }
+
+    /** In the order of the names. */
+    static List<ViewDefinition> definitionsOf(List<String> names, GraphVersion next, Planner planner) {
+        return planner.read(next.sources()).views().stream()
+                .filter(view -> names.contains(view.name()))
+                .sorted(Comparator.comparingInt(view -> names.indexOf(view.name())))
+                .toList();
     }
 
     /** Blocks. Throws if the point was lost before any difference was found. */
@@ -83,22 +93,20 @@ record SpotCheckRun(
         long start = System.nanoTime();
 
         GraphVersion next = journal.versionAfter(running);
-        List<String> all = allNames();
-        List<ViewDefinition> views = planner.read(next.sources()).views().stream()
-                .filter(view -> all.contains(view.name()))
-                .sorted(Comparator.comparingInt(view -> all.indexOf(view.name())))
-                .toList();
+        List<ViewDefinition> views = definitionsOf(names, next, planner);
         var outcomes = new ConcurrentHashMap<String, SpotCheck.Outcome>();
-        try (Snapshot snapshot = reader.read(next, this::canRead)
+        try (Snapshot snapshot = reader.read(next, epoch -> canRead(epoch, journal, running))
                 .orElseThrow(() -> new SqlException(SqlState.SERIALIZATION_FAILURE, "the cluster has moved on"))) {
             Optional<Throwable> trouble = compare(views, next, snapshot, outcomes);
-            Optional<String> difference = all.stream()
-                    .flatMap(view -> inWords(view, outcomes.get(view)))
+            Optional<String> difference = names.stream()
+                    .flatMap(view -> outcomes.get(view) instanceof SpotCheck.Outcome.Different(String problem)
+                            ? Stream.of(inWords(new WrongView(view, problem)))
+                            : Stream.empty())
                     .findFirst();
             if (difference.isEmpty() && trouble.isPresent()) {
                 throw new CompletionException(trouble.get());
             }
-            List<String> undecided = names.stream()
+            List<String> undecided = unsampled().stream()
                     .filter(view -> outcomes.getOrDefault(view, new SpotCheck.Outcome.Undecided())
                             instanceof SpotCheck.Outcome.Undecided)
                     .toList();
@@ -120,14 +128,16 @@ record SpotCheckRun(
         Duration time = afterFailover ? AFTER_A_BUILD.time : limit.time;
         var check = new SpotCheck(snapshot, completeStores(next, snapshot), limit.rows);
         long start = System.nanoTime();
-        return compareEach(views, check::compareQuickly, VIEWS_AT_ONCE, time, outcomes)
-                .or(() -> {
-                    Duration left = timeForScans(time).minusNanos(System.nanoTime() - start);
-                    List<ViewDefinition> unrehearsed = views.stream()
-                            .filter(view -> names.contains(view.name()))
-                            .toList();
-                    return compareEach(unrehearsed, check::compare, 1, left, outcomes);
-                });
+        Function<ViewDefinition, SpotCheck.Outcome> quickly = view -> sampled.containsKey(view.name())
+                ? check.compareByKeys(view, sampled.get(view.name()))
+                : check.compareQuickly(view);
+        return compareEach(views, quickly, time, outcomes).or(() -> {
+            Duration left = timeForScans(time).minusNanos(System.nanoTime() - start);
+            List<ViewDefinition> unsampled = views.stream()
+                    .filter(view -> !sampled.containsKey(view.name()))
+                    .toList();
+            return compareEach(unsampled, check::compare, left, outcomes);
+        });
     }
 
     /** Scanning a view's inputs is a part of building it, so the build's own bound suffices. Half of what is left of a window stays for the swap. */
@@ -146,13 +156,12 @@ record SpotCheckRun(
     private static Optional<Throwable> compareEach(
             List<ViewDefinition> views,
             Function<ViewDefinition, SpotCheck.Outcome> comparison,
-            int atOnce,
             Duration time,
             Map<String, SpotCheck.Outcome> outcomes) {
         var tasks = new ArrayList<Callable<SpotCheck.Outcome>>();
         views.forEach(view -> tasks.add(() -> outcomes.put(view.name(), comparison.apply(view))));
-        try (ExecutorService threads = Executors.newFixedThreadPool(
-                atOnce, Thread.ofPlatform().name("spot-check").daemon().factory())) {
+        try (ExecutorService threads =
+                Executors.newFixedThreadPool(VIEWS_AT_ONCE, Urgency.ELASTIC.daemons("spot-check-"))) {
             return threads.invokeAll(tasks, time.toMillis(), TimeUnit.MILLISECONDS).stream()
                     .filter(task -> task.state() == Future.State.FAILED)
                     .map(Future::exceptionNow)
@@ -183,13 +192,11 @@ record SpotCheckRun(
         return complete;
     }
 
-    private static Stream<String> inWords(String view, SpotCheck.Outcome outcome) {
-        return outcome instanceof SpotCheck.Outcome.Different(String problem)
-                ? Stream.of(
-                        ("on real rows the new %s differs from its SQL: %s. This is a bug in Shunt; please report it."
-                                        + " If shunt verify finds a live view wrong, shunt rebuild mends that. Otherwise apply"
-                                        + " with --full-refresh, or word the view differently")
-                                .formatted(view, problem))
-                : Stream.empty();
+    /** The reason to roll back. */
+    static String inWords(WrongView wrong) {
+        return ("on real rows the new %s differs from its SQL: %s. This is a bug in Shunt; please report it."
+                        + " If shunt verify finds a live view wrong, shunt rebuild mends that. Otherwise apply"
+                        + " with --full-refresh, or word the view differently")
+                .formatted(wrong.view(), wrong.problem());
     }
 }

@@ -23,12 +23,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Keeps a migration from its swap until the views that its rehearsal did not reach have been compared on real keys, and rolls
- * it back if one differs. The check starts with the first epoch that has the new state, and so runs while the checkpoint is
+ * it back if one differs. Over large tables {@link SampleChecks} do most of that beside the build.
+ * The rest starts with the first epoch that has the new state, and so runs while the checkpoint is
  * written that the swap waits for anyway. Passing is not logged: a new coordinator checks again.
  */
 public final class SpotChecks {
@@ -43,6 +45,7 @@ public final class SpotChecks {
     private final LeaderTerm term;
     private final Planner planner;
     private final LateRehearsals rehearsals;
+    private final SampleChecks samples;
     private final Optional<VersionReader> reader;
 
     private final Set<PlanId> underWay = new HashSet<>();
@@ -55,7 +58,13 @@ public final class SpotChecks {
     /** By migration, for as long as the history has it. */
     private final Map<Long, List<String>> undecided = new HashMap<>();
 
-    public SpotChecks(LeaderTerm term, Planner planner, LateRehearsals rehearsals, Optional<VersionReader> reader) {
+    public SpotChecks(
+            LeaderTerm term,
+            Planner planner,
+            LateRehearsals rehearsals,
+            Surveyor surveyor,
+            Optional<VersionReader> reader) {
+        samples = new SampleChecks(term, planner, surveyor);
         this.rehearsals = rehearsals;
         this.term = term;
         this.planner = planner;
@@ -64,12 +73,15 @@ public final class SpotChecks {
 
     /** Whether the migration may swap, as far as its rehearsal and these checks go. */
     boolean lets(RunningMigration running) {
-        return rehearsals
-                .unreached(running)
-                .filter(views -> (views.isEmpty() && rehearsals.sought(running).isEmpty())
-                        || !needsCheck(running)
-                        || passed.contains(PlanId.of(running)))
-                .isPresent();
+        return rehearsals.hasPassed(running)
+                && rehearsals
+                        .unreached(running)
+                        .filter(views -> hasPassed(running, views))
+                        .isPresent();
+    }
+
+    private boolean hasPassed(RunningMigration running, List<String> views) {
+        return views.isEmpty() || !needsCheck(running) || passed.contains(PlanId.of(running));
     }
 
     /** Tells whoever watches a migration which views neither its rehearsal nor its check has compared. */
@@ -95,11 +107,19 @@ public final class SpotChecks {
         for (RunningMigration running : journal.running()) {
             PlanId plan = PlanId.of(running);
             Optional<List<String>> views = rehearsals.unreached(running);
-            if (views.isEmpty() || lets(running) || underWay.contains(plan)) {
+            undecided.computeIfPresent(
+                    plan.migration(),
+                    (_, names) -> names.stream()
+                            .filter(name -> !rehearsals.sought(running).contains(name))
+                            .toList());
+            if (views.isEmpty() || hasPassed(running, views.get()) || underWay.contains(plan)) {
                 continue;
             }
             if (differences.containsKey(plan)) {
-                rollBack(plan);
+                // A rehearsal that finds the same mistake can have a safer plan made.
+                if (rehearsals.hasPassed(running)) {
+                    rollBack(plan);
+                }
                 continue;
             }
             if (!serving) {
@@ -110,25 +130,39 @@ public final class SpotChecks {
                     continue;
                 }
             }
-            var run = new SpotCheckRun(
-                    journal,
-                    running,
-                    views.get(),
-                    rehearsals.sought(running),
-                    planner,
-                    reader.orElseThrow(),
-                    serving && waitingSince.containsKey(plan),
-                    term.loop().wallMillis());
-            if (run.canRead(term.ledger().latest())) {
-                start(plan, run);
-            }
+            boolean afterFailover = serving && waitingSince.containsKey(plan);
+            boolean isBuilt = SpotCheckRun.canRead(term.ledger().latest(), journal, running);
+            samples.of(journal, running, views.get(), reader.orElseThrow(), isBuilt)
+                    .ifPresent(sample -> {
+                        if (sample.wrong().isPresent()) {
+                            differences.put(
+                                    plan, SpotCheckRun.inWords(sample.wrong().get()));
+                        } else if (isBuilt) {
+                            start(
+                                    plan,
+                                    new SpotCheckRun(
+                                            journal,
+                                            running,
+                                            views.get(),
+                                            sample.examples(),
+                                            planner,
+                                            reader.orElseThrow(),
+                                            afterFailover,
+                                            term.loop().wallMillis()));
+                        }
+                    });
         }
     }
 
     /** A scan can take as long as a build, and pins the files of a migration that has been cancelled. */
     private void stopNeedlessChecks(Journal journal) {
+        Set<PlanId> wanted = journal.running().stream()
+                .filter(this::needsCheck)
+                .map(PlanId::of)
+                .collect(Collectors.toSet());
+        samples.keepOnly(wanted);
         var needless = new HashSet<>(checking.keySet());
-        journal.running().stream().filter(this::needsCheck).map(PlanId::of).forEach(needless::remove);
+        needless.removeAll(wanted);
         needless.forEach(plan -> checking.remove(plan).interrupt());
     }
 
@@ -172,13 +206,13 @@ public final class SpotChecks {
         boolean isLimit = failure instanceof WorkFailure
                 || (failure instanceof SqlException refusal && refusal.state() != SqlState.INTERNAL_ERROR);
         if (isLimit || Faults.mayPass(failure)) {
-            undecided.put(plan.migration(), run.names());
+            undecided.put(plan.migration(), run.unsampled());
             passed.add(plan);
         } else {
             differences.put(
                     plan,
                     "reading the new %s keeps failing: %s. This is a bug in Shunt; please report it"
-                            .formatted(String.join(", ", run.allNames()), failure));
+                            .formatted(String.join(", ", run.names()), failure));
         }
     }
 
