@@ -8,6 +8,7 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -86,7 +87,7 @@ class LiveLayoutTest {
     @ValueSource(ints = {1, 2, 3, 4, 5, 6})
     void aSumOfKeysBelowANewFormulaIsNoNewFormula(int firstNumber) {
         String views = """
-                CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE kind IN (%s)) OVER (PARTITION BY member ORDER BY id) AS run FROM loans;
+                CREATE VIEW runs AS SELECT *, max(book) FILTER (WHERE kind IN (%s)) OVER (PARTITION BY member ORDER BY id) AS run FROM loans;
                 CREATE VIEW sizes AS SELECT member * 100 + book * 7 + id AS ref, run, count(*) AS n FROM runs GROUP BY 1, 2;
                 """;
 
@@ -132,6 +133,30 @@ class LiveLayoutTest {
                 .filteredOn(store -> store.keyWidth() == 2)
                 .hasSize(2)
                 .allMatch(store -> store.forkOf().isEmpty());
+    }
+
+    /** A patch would retract and insert most rows. */
+    @Test
+    void sessionsWithANewThresholdKeepTheirRowsAndAreGroupedAnew() {
+        String views = """
+                CREATE VIEW gaps AS SELECT *, book - lag(book) OVER (PARTITION BY member ORDER BY id) AS gap FROM loans;
+                CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE gap > %d) OVER (PARTITION BY member ORDER BY id) AS run FROM gaps;
+                CREATE VIEW ends AS SELECT *, first_value(kind) OVER (PARTITION BY member, run ORDER BY id) AS opening FROM runs;
+                CREATE VIEW v AS SELECT member, run, opening, min(id), count(DISTINCT book) FROM ends GROUP BY 1, 2, 3;
+                """;
+        Plan first = first(views.formatted(20), 1);
+
+        Plan plan = next(first, views.formatted(15));
+
+        assertThat(rankings(plan.transition().stores()))
+                .singleElement()
+                .returns(rankings(first.next().dataflow().stores()).getFirst().id(), Store::id);
+        assertThat(builtFromNothing(plan, "v")).isNotEmpty();
+        assertThat(rankings(plan.next().released().dataflow().stores())
+                        .getFirst()
+                        .calls())
+                .hasSameSizeAs(
+                        rankings(first.next().dataflow().stores()).getFirst().calls());
     }
 
     private static List<Store.Groups> builtFromNothing(Plan plan, String view) {

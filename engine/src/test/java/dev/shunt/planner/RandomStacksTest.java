@@ -3,6 +3,7 @@ package dev.shunt.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.WindowStack;
 import dev.shunt.testing.Postgres;
@@ -63,10 +64,16 @@ class RandomStacksTest {
             Map.entry(
                     "extra",
                     List.of("n", "sum(n) OVER v", "first_value(n) OVER whole", "avg(a) OVER (v ROWS 3 PRECEDING)")),
+            Map.entry("by", List.of("", "", ", x")),
             Map.entry("finer", List.of("spell", "spell", "spell", "spell, s", "ts::date")),
             Map.entry(
                     "totals",
-                    List.of("min(ts), sum(x)", "max(id), count(DISTINCT other)", "sum(y), min(other), count(*)"))));
+                    List.of(
+                            "min(ts), sum(x)",
+                            "max(id), count(DISTINCT other)",
+                            "sum(y), min(other), count(*)",
+                            "count(DISTINCT a), max(ts), count(DISTINCT x) FILTER (WHERE p) AS picked",
+                            "sum(a)"))));
 
     private static final String VIEWS = """
             CREATE MATERIALIZED VIEW gaps AS SELECT *, {gap} AS gap, {other} AS other FROM {rows} WHERE {filter}
@@ -75,12 +82,15 @@ class RandomStacksTest {
             CREATE MATERIALIZED VIEW ends AS SELECT *, {inner} AS x, {extra} AS y FROM numbered
               WINDOW v AS (PARTITION BY {key} {finer} ORDER BY {time}, id),
                 whole AS (v ROWS BETWEEN UNBOUNDED PRECEDING AND UNBOUNDED FOLLOWING);
-            CREATE MATERIALIZED VIEW spells AS SELECT spell, {totals} FROM ends GROUP BY {key} spell;
+            CREATE MATERIALIZED VIEW spells AS SELECT spell, {totals} FROM ends GROUP BY {key} spell {by};
+            CREATE MATERIALIZED VIEW lengths AS SELECT max(last), sum(kinds), count(*) FROM
+              (SELECT max(ts) AS last, count(DISTINCT s) AS kinds FROM numbered GROUP BY {key} spell) each_spell;
             CREATE MATERIALIZED VIEW by_result AS SELECT x, count(*), sum(gap) FROM ends GROUP BY x;
             """;
 
     private static final AtomicInteger DEEP_STACKS = new AtomicInteger();
     private static final AtomicInteger CALLS_CHANGED_IN_PLACE = new AtomicInteger();
+    private static final AtomicInteger SHORT_RUNS = new AtomicInteger();
     private static final AtomicInteger FORKED_STACKS = new AtomicInteger();
 
     static IntStream seeds() {
@@ -89,7 +99,7 @@ class RandomStacksTest {
 
     @AfterAll
     static void stacksWereReached() {
-        assertThat(List.of(DEEP_STACKS, CALLS_CHANGED_IN_PLACE, FORKED_STACKS))
+        assertThat(List.of(DEEP_STACKS, CALLS_CHANGED_IN_PLACE, FORKED_STACKS, SHORT_RUNS))
                 .allMatch(count -> count.get() >= SEEDS / 4);
     }
 
@@ -170,6 +180,8 @@ class RandomStacksTest {
                         .flatMap(stack -> stack.calls().stream())
                         .anyMatch(call -> !call.within().isEmpty());
                 DEEP_STACKS.addAndGet(isDeep ? 1 : 0);
+                SHORT_RUNS.addAndGet(
+                        ranking.calls().stream().anyMatch(call -> call.kind() == WindowCall.Kind.REPEATS) ? 1 : 0);
                 FORKED_STACKS.addAndGet(isDeep && ranking.forkOf().isPresent() ? 1 : 0);
                 CALLS_CHANGED_IN_PLACE.addAndGet(
                         live.dataflow().storesById().get(store.id()) instanceof Store.Ranking old

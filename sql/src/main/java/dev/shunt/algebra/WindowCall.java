@@ -1,6 +1,7 @@
 package dev.shunt.algebra;
 
 import dev.shunt.expression.Expression;
+import dev.shunt.value.Since;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -24,7 +25,12 @@ public record WindowCall(Kind kind, Expression argument, Frame frame, Object par
         LAST,
         /** Joins arrays into one. */
         CONCATENATE,
-
+        /**
+         * Whether a row of the frame has this row's own value. It is NULL if that is, or if the frame has as many rows as the parameter. It is
+         * no fold, so its frame is bounded, and only a stack computes it.
+         */
+        @Since(6)
+        REPEATS,
         // These are the aggregates that need their group in order. Their frame is the whole partition, and only its
         // first
         // row gets the result, so that it is stored once. A MAX over the group then picks it up.
@@ -53,7 +59,7 @@ public record WindowCall(Kind kind, Expression argument, Frame frame, Object par
     public boolean dependsOnTies() {
         return switch (kind) {
             case SUM, MIN, MAX -> frame.unit() == Frame.Unit.ROWS && !frame.isWhole();
-            case FIRST, LAST, CONCATENATE -> true;
+            case FIRST, LAST, CONCATENATE, REPEATS -> true;
             case GATHER -> !parameter.equals(true);
             case PERCENTILE_CONT, PERCENTILE_DISC, MODE -> false;
         };

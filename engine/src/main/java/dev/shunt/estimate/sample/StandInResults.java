@@ -49,6 +49,8 @@ public final class StandInResults {
 
     private static Evaluator alone(WindowCall call) {
         Evaluator argument = Evaluator.lenient(call.argument());
-        return call.type().equals(Type.RECORD) ? row -> SqlArrays.single(argument.evaluate(row)) : argument;
+        return call.kind() == WindowCall.Kind.REPEATS
+                ? _ -> false
+                : call.type().equals(Type.RECORD) ? row -> SqlArrays.single(argument.evaluate(row)) : argument;
     }
 }

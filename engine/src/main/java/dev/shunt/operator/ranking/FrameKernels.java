@@ -1,12 +1,17 @@
 package dev.shunt.operator.ranking;
 
 import dev.shunt.algebra.WindowCall;
+import dev.shunt.value.LongForm;
 import dev.shunt.value.Type;
+import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 
-/** The commonest calls, a column at a time. Each gives just what {@link dev.shunt.algebra.window.Folds} does. */
+/** The commonest calls, a column at a time. Each fold gives just what {@link dev.shunt.algebra.window.Folds} does. */
 final class FrameKernels {
+    /** Eighteen digits, which every form of longs can hold. */
+    private static final long LARGEST_SUM = 999_999_999_999_999_999L;
+
     private FrameKernels() {}
 
     /** Null if there is no kernel for this call over these values. */
@@ -17,6 +22,11 @@ final class FrameKernels {
                         ? null
                         : pick(arguments, frames, call.kind() == WindowCall.Kind.FIRST, size);
             case SUM -> arguments instanceof Vector.Longs longs ? sum(longs, frames, size) : null;
+            case MIN, MAX ->
+                call.type().kind().hasOrderedKeys()
+                        ? extreme(arguments, frames, call.kind() == WindowCall.Kind.MIN ? 1 : -1, size)
+                        : null;
+            case REPEATS -> repeats(arguments, frames, (Long) call.parameter(), size);
             default -> null;
         };
     }
@@ -34,6 +44,46 @@ final class FrameKernels {
         }
         Vector values = arguments.select(picked, size);
         return anyEmpty ? Vectors.nullWhere(empty, values, size) : values;
+    }
+
+    /** It keeps the rows that no later one of the frame beats or equals, of which the first is the result. */
+    private static Vector extreme(Vector arguments, ShownRows.Frames frames, int sign, int size) {
+        var candidates = new int[size];
+        var starts = new int[size];
+        var ends = new int[size];
+        for (int row = 0, head = 0, tail = 0, next = 0; row < size; row++) {
+            for (next = Math.max(next, frames.starts()[row]); next < frames.ends()[row]; next++) {
+                if (!arguments.isNull(next)) {
+                    while (tail > head
+                            && (candidates[tail - 1] < frames.starts()[row]
+                                    || sign * KeyOrder.compare(arguments, candidates[tail - 1], arguments, next)
+                                            >= 0)) {
+                        tail--;
+                    }
+                    candidates[tail++] = next;
+                }
+            }
+            while (head < tail && candidates[head] < frames.starts()[row]) {
+                head++;
+            }
+            starts[row] = head < tail ? candidates[head] : 0;
+            ends[row] = head < tail ? starts[row] + 1 : 0;
+        }
+        return pick(arguments, new ShownRows.Frames(frames.frame(), starts, ends), true, size);
+    }
+
+    private static Vector repeats(Vector arguments, ShownRows.Frames frames, long mostRows, int size) {
+        var found = new long[size];
+        var nulls = new boolean[size];
+        for (int row = 0; row < size; row++) {
+            nulls[row] = arguments.isNull(row) || frames.ends()[row] - frames.starts()[row] >= mostRows;
+            for (int other = frames.starts()[row];
+                    !nulls[row] && found[row] == 0 && other < frames.ends()[row];
+                    other++) {
+                found[row] = Vectors.areAlike(arguments, row, arguments, other) ? 1 : 0;
+            }
+        }
+        return new Vector.Longs(LongForm.BOOLEAN, found, nulls);
     }
 
     /** As differences of running totals. All values have one scale, and so have their sums. */
@@ -62,7 +112,4 @@ final class FrameKernels {
         }
         return new Vector.Longs(arguments.form(), sums, anyNull ? nulls : null);
     }
-
-    /** Eighteen digits, which every form of longs can hold. */
-    private static final long LARGEST_SUM = 999_999_999_999_999_999L;
 }

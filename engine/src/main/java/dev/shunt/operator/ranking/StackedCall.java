@@ -38,6 +38,10 @@ final class StackedCall {
     private final int peerParts;
     private final boolean givesValue;
     private final List<Function<WeightedBatch, Vector>> within;
+
+    /** The same for calls that have the same partitions. */
+    final List<Expression> partitioning;
+
     private final Function<WeightedBatch, Vector> argument;
 
     StackedCall(Store.Ranking store, WindowStack.Call call) {
@@ -49,6 +53,7 @@ final class StackedCall {
         peerParts = store.keyWidth() + call.peerKeys();
         givesValue = picks() && !function.type().equals(Type.RECORD);
         within = call.within().stream().map(StackedCall::compile).toList();
+        partitioning = call.within();
         argument = compile(function.argument());
         var own = new BitSet();
         own.set(column);
@@ -124,12 +129,24 @@ final class StackedCall {
      * @param starts the first row of each of the store's partitions, and then the number of rows
      */
     Inputs over(RowOrder order, WeightedBatch rows, int[] starts) {
+        return over(order, rows, runs(rows, starts));
+    }
+
+    Inputs over(RowOrder order, WeightedBatch rows, Runs runs) {
+        return new Inputs(order, rows, runs.keys, runs.starts);
+    }
+
+    /** A call's own partitions among some rows: where each starts, and what tells it from the others. */
+    @SuppressWarnings("ArrayRecordComponent") // They are never compared.
+    record Runs(int[] starts, WeightedBatch keys) {}
+
+    Runs runs(WeightedBatch rows, int[] starts) {
         var keys = new WeightedBatch(
                 within.stream().map(key -> key.apply(rows)).toArray(Vector[]::new), null, rows.size());
         int[] runs = within.isEmpty()
                 ? starts
                 : union(starts, RowOrder.byKey(within.size()).keyStarts(within.size(), keys));
-        return new Inputs(order, rows, keys, runs);
+        return new Runs(runs, keys);
     }
 
     /** @param runs where each of the call's own partitions starts */

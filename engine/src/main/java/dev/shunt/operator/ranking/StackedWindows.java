@@ -6,10 +6,12 @@ import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.WindowStack;
+import dev.shunt.expression.Expression;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.stream.Stream;
 
@@ -95,8 +97,10 @@ final class StackedWindows implements PartitionFunction {
         });
         int[] starts = Arrays.stream(slice.starts()).map(row -> places[row]).toArray();
         var rows = new WeightedBatch(columns, null, size);
+        var runs = new HashMap<List<Expression>, StackedCall.Runs>();
         for (StackedCall call : needed) {
-            columns[call.column] = call.over(slice.order(), rows, starts).results();
+            StackedCall.Runs own = runs.computeIfAbsent(call.partitioning, _ -> call.runs(rows, starts));
+            columns[call.column] = call.over(slice.order(), rows, own).results();
         }
         return new StackResults.Side(places, columns);
     }

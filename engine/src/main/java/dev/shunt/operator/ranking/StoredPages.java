@@ -12,6 +12,7 @@ import java.util.stream.Stream;
 /** The trace of a store's pages at one moment. Any threads may read it. */
 final class StoredPages {
     private static final String NAME = "pages";
+    private static final int LEAST_PAGES_REMEMBERED = 8;
 
     private record Wanted(ByteBuffer partition, List<StackedCall> calls) {}
 
@@ -63,6 +64,4 @@ final class StoredPages {
         }
         return made;
     }
-
-    private static final int LEAST_PAGES_REMEMBERED = 8;
 }

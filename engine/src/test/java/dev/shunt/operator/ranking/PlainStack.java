@@ -11,6 +11,7 @@ import dev.shunt.value.ArrayValue;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.Type;
 import java.util.Arrays;
+import java.util.HashSet;
 import java.util.List;
 
 /** A stack's results, one call and one of its partitions at a time. */
@@ -38,6 +39,10 @@ public final class PlainStack {
 
     private static void compute(List<SortKey> order, WindowStack.Call call, List<Object[]> rows) {
         WindowCall function = call.function();
+        if (function.kind() == WindowCall.Kind.REPEATS) {
+            findRepeats(call, rows);
+            return;
+        }
         Object[] results = WindowSlice.compute(
                 function,
                 order,
@@ -50,6 +55,15 @@ public final class PlainStack {
         for (int row = 0; row < rows.size(); row++) {
             rows.get(row)[call.column()] =
                     givesValue && results[row] instanceof ArrayValue record ? record.get(1) : results[row];
+        }
+    }
+
+    /** Its frame is as many rows before each as its parameter says. */
+    private static void findRepeats(WindowStack.Call call, List<Object[]> rows) {
+        var seen = new HashSet<>();
+        for (int row = 0; row < Math.min(rows.size(), (Long) call.function().parameter()); row++) {
+            Object value = Evaluator.lenient(call.function().argument()).evaluate(rows.get(row));
+            rows.get(row)[call.column()] = value == null ? null : !seen.add(value);
         }
     }
 

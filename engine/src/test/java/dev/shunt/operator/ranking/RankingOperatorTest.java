@@ -121,7 +121,12 @@ class RankingOperatorTest {
                 random.nextBoolean() ? List.of() : List.of(key),
                 1,
                 new WindowCall(
-                        pick(WindowCall.Kind.SUM, WindowCall.Kind.MAX, WindowCall.Kind.FIRST, WindowCall.Kind.LAST),
+                        pick(
+                                WindowCall.Kind.SUM,
+                                WindowCall.Kind.MIN,
+                                WindowCall.Kind.MAX,
+                                WindowCall.Kind.FIRST,
+                                WindowCall.Kind.LAST),
                         random.nextInt(4) == 0 ? new Expression.Constant(BigDecimal.ONE, Type.NUMERIC) : number.get(),
                         new Frame(pick(Frame.Unit.values()), bound(), bound(), Zone.UTC.name()),
                         1L,

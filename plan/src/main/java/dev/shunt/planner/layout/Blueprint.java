@@ -18,6 +18,7 @@ import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.form.WindowLayer;
 import dev.shunt.planner.normalize.NormalRelation;
 import dev.shunt.planner.normalize.NormalView.Hazard;
 import dev.shunt.planner.wiring.Edge;
@@ -453,7 +454,8 @@ public final class Blueprint {
     private Tap stacked(WindowLayer layer) {
         RowDesign store = ranking(layer.storeId(), layer.base(), true);
         return Tap.ofTerms(
-                new Input.Scan(store.shape().id()), term -> layer.read(layer.flat(term), store, currentView));
+                new Input.Scan(store.shape().id()),
+                term -> new StackReader(layer, store, currentView).read(layer.flat(term)));
     }
 
     private RowDesign ranking(Atom.Ranked ranked) {

@@ -1,6 +1,7 @@
 package dev.shunt.planner.layout;
 
 import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.WindowLayer;
 import java.util.Collections;
 import java.util.Set;
 import java.util.stream.Collectors;

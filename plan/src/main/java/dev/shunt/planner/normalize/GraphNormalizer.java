@@ -116,7 +116,7 @@ public final class GraphNormalizer {
             RankingLayouts layouts,
             boolean literal) {
         SharedGroups own = sharedGroups.forOneView();
-        NormalView view = new ViewNormalizer(definition, readable, own, layouts, literal).normalize();
+        NormalView view = new ViewNormalizer(definition, readable, own, layouts, literal, levelOfForms).normalize();
         return new Derived(
                 view,
                 isLarge(view.block()) ? sealed(view.block()) : view.block(),

@@ -223,7 +223,7 @@ final class Rankings {
         return calls.stream().filter(call -> seen.add(call.id())).toList();
     }
 
-    private static Term passedOn(Term term, Instance ranked) {
+    static Term passedOn(Term term, Instance ranked) {
         return Terms.replaceLeaves(term, leaf -> ranked.leaf(new Attribute.Passed(leaf)));
     }
 

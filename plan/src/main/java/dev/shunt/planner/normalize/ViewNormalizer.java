@@ -8,6 +8,7 @@ import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.dataflow.WindowStack;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
@@ -38,6 +39,9 @@ final class ViewNormalizer {
     /** Whether inputs, groups and rankings are stored as they stand, so that nothing is merged with them. */
     private final boolean literal;
 
+    /** Whether windows that read each other can share a store. */
+    private final boolean stacks;
+
     /** Whether it takes care not to fail on rows that nothing uses. */
     private final List<Hazard> hazards = new ArrayList<>();
 
@@ -49,8 +53,10 @@ final class ViewNormalizer {
             Map<String, NormalRelation> readable,
             SharedGroups sharedGroups,
             RankingLayouts layouts,
-            boolean literal) {
+            boolean literal,
+            int featureLevel) {
         this.literal = literal;
+        this.stacks = !literal && featureLevel >= WindowStack.FEATURE_LEVEL;
         this.view = view;
         this.readable = readable;
         this.sharedGroups = sharedGroups;
@@ -275,10 +281,18 @@ final class ViewNormalizer {
         }
         int width = keys.size() + calls.size();
         calls.addAll(Aggregation.sumsThatCanOverflow(calls));
-        NormalRelation groups =
-                sharedGroups.aggregate(view.name(), input.block().rows(), keys, calls);
+        NormalRelation groups = groupsOf(input.block().rows(), keys, calls);
         groups.columns().stream().skip(width).forEach(sum -> note(groups.rows(), sum));
         return Draft.safe(groups.with(groups.columns().subList(0, width)));
+    }
+
+    /** Groups that are stored with all their values stay so, for as long as they can be kept or patched. */
+    private NormalRelation groupsOf(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
+        ShortRuns.Grouping grouping = (input, by, all) -> sharedGroups.aggregate(view.name(), input, by, all);
+        return (stacks ? ShortRuns.of(rows, keys, calls, sharedGroups::isStored) : Optional.<ShortRuns>empty())
+                .filter(_ -> !sharedGroups.resemblesStoredGroups(Aggregation.of(rows, keys, List.of())))
+                .map(runs -> runs.grouped(grouping))
+                .orElseGet(() -> grouping.of(rows, keys, calls));
     }
 
     /** Views with other aggregates share the groups' store, so an argument that is too long must fail a check, and not stop that store. */

@@ -45,7 +45,7 @@ public final class Folds {
                         : SqlArrays.slice(joined(earlier, later), 1, (Long) call.parameter());
             case LAST -> later;
             case CONCATENATE -> joined(earlier, later);
-            case GATHER, PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
+            case REPEATS, GATHER, PERCENTILE_CONT, PERCENTILE_DISC, MODE ->
                 throw new IllegalArgumentException(call.kind() + " needs all values at once");
         };
     }
@@ -107,7 +107,7 @@ public final class Folds {
                 values.get(Math.max(1, (int) Math.ceil((Double) call.parameter() * values.size())) - 1);
             case PERCENTILE_CONT -> interpolate(values, (Double) call.parameter() * (values.size() - 1));
             case MODE -> commonest(values);
-            case SUM, MIN, MAX, FIRST, LAST, CONCATENATE ->
+            case SUM, MIN, MAX, FIRST, LAST, CONCATENATE, REPEATS ->
                 throw new IllegalArgumentException(call.kind() + " is combined row by row");
         };
     }

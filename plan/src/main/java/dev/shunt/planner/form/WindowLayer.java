@@ -1,15 +1,9 @@
-package dev.shunt.planner.layout;
+package dev.shunt.planner.form;
 
 import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.WindowCall;
-import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
-import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Atom.Ranked.Order;
-import dev.shunt.planner.form.Attribute;
-import dev.shunt.planner.form.Identity;
-import dev.shunt.planner.form.Term;
-import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
@@ -32,9 +26,9 @@ import java.util.stream.IntStream;
  *
  * @param within what the window is partitioned by, beyond the store's key
  */
-record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<Term> within) {
+public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<Term> within) {
     /** Empty if it needs a store of the older kind. {@code staysAsItIs} says so of others too. */
-    static Optional<WindowLayer> of(Atom.Ranked ranked, Predicate<Atom.Ranked> staysAsItIs) {
+    public static Optional<WindowLayer> of(Atom.Ranked ranked, Predicate<Atom.Ranked> staysAsItIs) {
         if (!ranked.canBeStacked() || staysAsItIs.test(ranked)) {
             return Optional.empty();
         }
@@ -45,12 +39,12 @@ record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<Term> w
     }
 
     /** The window whose rows are stored. */
-    Atom.Ranked base() {
+    public Atom.Ranked base() {
         return below.map(WindowLayer::base).orElse(window);
     }
 
     /** What the store holds, whatever is computed from it. */
-    Identity storeId() {
+    public Identity storeId() {
         Atom.Ranked base = base();
         return Atom.Ranked.of(base.input(), base.kind(), base.partition(), base.order())
                 .id()
@@ -63,6 +57,7 @@ record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<Term> w
         List<Term> finer = partition.stream()
                 .filter(key ->
                         !(key instanceof Term.Literal) && !base.partition().contains(key))
+                .filter(key -> !isSameThroughout(key, partition))
                 .toList();
         List<Order> order = upper.order().stream()
                 .map(key -> new Order(flat(key.value()), key.descending(), key.nullsFirst()))
@@ -81,24 +76,50 @@ record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<Term> w
     }
 
     /** From a term over this window's rows. */
-    Term flat(Term term) {
+    public Term flat(Term term) {
         return Terms.replaceLeaves(
                 term, leaf -> leaf.attribute() instanceof Attribute.Passed passed ? flatInput(passed.term()) : leaf);
     }
 
-    private Term flatInput(Term term) {
+    public Term flatInput(Term term) {
         return below.map(layer -> layer.flat(term)).orElse(term);
     }
 
     /** The layer that gives a flat leaf, unless it is stored. */
-    private Optional<WindowLayer> giving(Term.Leaf leaf) {
+    public Optional<WindowLayer> giving(Term.Leaf leaf) {
         return leaf.instance().atom().id().equals(window.id())
                 ? Optional.of(this)
                 : below.flatMap(layer -> layer.giving(leaf));
     }
 
-    private Atom.Ranked.Call callOf(Term.Leaf result) {
+    public Atom.Ranked.Call callOf(Term.Leaf result) {
         return window.window().orElseThrow().calls().get(((Attribute.WindowResult) result.attribute()).position());
+    }
+
+    /** The result of a FIRST or a LAST of which a term takes the first value, if it does. */
+    public static Optional<Term.Leaf> recordOpenedBy(Term term) {
+        return term instanceof Term.Call call
+                        && call.function() == Function.ELEMENT
+                        && call.argument(0) instanceof Term.Leaf record
+                        && record.type().equals(Type.RECORD)
+                        && !call.type().equals(Type.RECORD)
+                        && isNumber(call.argument(1), number -> number == 1)
+                ? Optional.of(record)
+                : Optional.empty();
+    }
+
+    /** Whether it is the first or the last value of a partition which {@code keys} decide, and so tells no more rows apart. */
+    private boolean isSameThroughout(Term value, List<Term> keys) {
+        return recordOpenedBy(value)
+                .flatMap(record -> giving(record)
+                        .filter(layer -> keys.containsAll(layer.within))
+                        .map(layer -> layer.callOf(record).shape()))
+                .filter(call -> call.kind() == WindowCall.Kind.FIRST
+                        ? !call.frame().start().isBounded()
+                                && call.frame().end().side() != Frame.Side.PRECEDING
+                        : !call.frame().end().isBounded()
+                                && call.frame().start().side() != Frame.Side.FOLLOWING)
+                .isPresent();
     }
 
     /** Whether a value only rises or only falls along the store's order, among rows that agree in {@code keys}. NULL is at one end. */
@@ -180,54 +201,5 @@ record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<Term> w
             case DATE_TRUNC -> isLocalTime && call.type().kind() == Type.Kind.TIMESTAMP;
             default -> false;
         };
-    }
-
-    /** Makes the store hold and compute what a flat term needs. A formula that it is sorted by is not computed again. */
-    Expression read(Term term, RowDesign store, String reader) {
-        if (term instanceof Term.Leaf leaf) {
-            return giving(leaf)
-                    .map(layer -> layer.result(leaf, leaf.type(), store, reader))
-                    .orElseGet(() -> store.read(leaf, reader));
-        }
-        if (!(term instanceof Term.Call call) || store.isSortedBy(call)) {
-            return store.read(term, reader);
-        }
-        if (call.function() == Function.FAILURE_OF) {
-            return Terms.toExpression(call, leaf -> read(leaf, store, reader));
-        }
-        return firstValue(call, store, reader)
-                .orElseGet(() -> new Expression.Call(
-                        call.function(),
-                        call.arguments().stream()
-                                .map(argument -> read(argument, store, reader))
-                                .toList(),
-                        call.type()));
-    }
-
-    /** LAG and its like take the one value out of a record, which then need not be made. */
-    private Optional<Expression> firstValue(Term.Call call, RowDesign store, String reader) {
-        if (call.function() != Function.ELEMENT
-                || !(call.argument(0) instanceof Term.Leaf record)
-                || !record.type().equals(Type.RECORD)
-                || call.type().equals(Type.RECORD)
-                || !isNumber(call.argument(1), number -> number == 1)) {
-            return Optional.empty();
-        }
-        return giving(record).map(layer -> layer.result(record, call.type(), store, reader));
-    }
-
-    private Expression result(Term.Leaf leaf, Type type, RowDesign store, String reader) {
-        WindowCall shape = callOf(leaf).shape();
-        return store.compute(
-                within.stream().map(key -> read(key, store, reader)).toList(),
-                shape.frame().unit() == Frame.Unit.ROWS
-                        ? 0
-                        : window.window().orElseThrow().peerKeys(),
-                new WindowCall(
-                        shape.kind(),
-                        read(flatInput(callOf(leaf).argument()), store, reader),
-                        shape.frame(),
-                        shape.parameter(),
-                        type));
     }
 }

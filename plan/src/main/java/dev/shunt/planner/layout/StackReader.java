@@ -1,0 +1,48 @@
+package dev.shunt.planner.layout;
+
+import dev.shunt.algebra.Frame;
+import dev.shunt.algebra.WindowCall;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.form.WindowLayer;
+import dev.shunt.value.Type;
+
+/** Reads flat terms of a {@link WindowLayer}, and makes its store hold and compute what they need. */
+record StackReader(WindowLayer top, RowDesign store, String view) {
+    /** A formula that the store is sorted by is not computed again. */
+    Expression read(Term term) {
+        if (term instanceof Term.Leaf leaf) {
+            return top.giving(leaf)
+                    .map(layer -> result(layer, leaf, leaf.type()))
+                    .orElseGet(() -> store.read(leaf, view));
+        }
+        if (!(term instanceof Term.Call call) || store.isSortedBy(call)) {
+            return store.read(term, view);
+        }
+        if (call.function() == Function.FAILURE_OF) {
+            return Terms.toExpression(call, this::read);
+        }
+        // LAG and its like take the one value out of a record, which then need not be made.
+        return WindowLayer.recordOpenedBy(call)
+                .flatMap(record -> top.giving(record).map(layer -> result(layer, record, call.type())))
+                .orElseGet(() -> new Expression.Call(
+                        call.function(),
+                        call.arguments().stream().map(this::read).toList(),
+                        call.type()));
+    }
+
+    private Expression result(WindowLayer layer, Term.Leaf leaf, Type type) {
+        Atom.Ranked.Call call = layer.callOf(leaf);
+        WindowCall shape = call.shape();
+        return store.compute(
+                layer.within().stream().map(this::read).toList(),
+                shape.frame().unit() == Frame.Unit.ROWS
+                        ? 0
+                        : layer.window().window().orElseThrow().peerKeys(),
+                new WindowCall(
+                        shape.kind(), read(layer.flatInput(call.argument())), shape.frame(), shape.parameter(), type));
+    }
+}

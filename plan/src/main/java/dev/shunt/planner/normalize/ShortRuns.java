@@ -1,0 +1,155 @@
+package dev.shunt.planner.normalize;
+
+import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.Frame;
+import dev.shunt.algebra.RankKind;
+import dev.shunt.algebra.WindowCall;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Atom.Ranked.Order;
+import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Dependencies;
+import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Instance;
+import dev.shunt.planner.form.Rows;
+import dev.shunt.planner.form.Term;
+import dev.shunt.planner.form.TermLogic;
+import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.form.WindowLayer;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/**
+ * Groups that are runs of a window's rows, as sessions are. Their extremes and distinct counts would store a value for nearly every row. So
+ * one more layer of that window's stack works these out for each run of a few rows, and only the rows of longer runs are stored.
+ *
+ * <pre>
+ * min(x)             min(CASE WHEN long THEN x WHEN first THEN min(x) OVER ahead END)
+ * count(DISTINCT x)  count(x) FILTER (WHERE NOT long AND NOT repeats) + count(DISTINCT CASE WHEN long THEN x END)
+ * </pre>
+ *
+ * <p>Safety: the layer is partitioned by the group's keys, so all rows of a group agree on whether it is long, and in a short one these frames
+ * hold all of it. Every frame is bounded, so a write reads no more for a longer run.
+ */
+final class ShortRuns {
+    /** A write to a large partition computes so many rows on either side. Most sessions are shorter. */
+    private static final long MOST_ROWS = 32;
+
+    private static final Atom.Ranked.Call NEIGHBOURS =
+            call(WindowCall.Kind.SUM, Terms.ONE, -MOST_ROWS, MOST_ROWS, Type.BIGINT);
+    private static final Atom.Ranked.Call PREVIOUS = call(WindowCall.Kind.SUM, Terms.ONE, -1, -1, Type.BIGINT);
+
+    private final Atom.Ranked layer;
+    private final Instance rows;
+    private final List<Term> keys;
+    private final List<Aggregation.Call> calls;
+
+    private ShortRuns(Atom.Ranked layer, List<Term> keys, List<Aggregation.Call> calls) {
+        this.layer = layer;
+        this.keys = keys;
+        this.calls = calls;
+        rows = Instance.of(layer);
+    }
+
+    /** Empty if no aggregate would gain, or if the layer would need a store of its own. */
+    static Optional<ShortRuns> of(
+            Rows input, List<Term> keys, List<Aggregation.Call> calls, Predicate<Identity> isStored) {
+        if (input.isFiltered()
+                || !(input.soleAtom().orElse(null) instanceof Atom.Ranked lower)
+                || !lower.canBeStacked()
+                || calls.stream().allMatch(call -> overRun(call).isEmpty())
+                || Dependencies.of(input, keys).fixesRow()) {
+            return Optional.empty();
+        }
+        var needed = new LinkedHashMap<Identity, Atom.Ranked.Call>();
+        Stream.concat(Stream.of(NEIGHBOURS, PREVIOUS), calls.stream().flatMap(call -> overRun(call).stream()))
+                .forEach(call -> needed.putIfAbsent(call.id(), call));
+        List<Order> order = lower.order().stream()
+                .map(key -> new Order(
+                        Rankings.passedOn(key.value(), Instance.of(lower)), key.descending(), key.nullsFirst()))
+                .toList();
+        Atom.Ranked layer = Atom.Ranked.of(input, RankKind.ROW_NUMBER, keys, order)
+                .with(new Atom.Ranked.Window(lower.window().orElseThrow().peerKeys(), List.copyOf(needed.values())));
+        return WindowLayer.of(layer, each -> isStored.test(each.id().outlineAlone()))
+                .filter(stacked -> !stacked.within().isEmpty())
+                .map(_ -> new ShortRuns(layer, keys, calls));
+    }
+
+    /** What the layer computes for an aggregate, if it gains by that. A window's result has no known scale, which the sums of a NUMERIC need. */
+    private static Optional<Atom.Ranked.Call> overRun(Aggregation.Call call) {
+        Term value = call.argument();
+        if (Terms.leaves(value).isEmpty()
+                || !TermLogic.equalMeansSame(value)
+                || value.type().kind() == Type.Kind.NUMERIC) {
+            return Optional.empty();
+        }
+        return Optional.ofNullable(
+                switch (call.kind()) {
+                    case MIN -> call(WindowCall.Kind.MIN, value, 0, MOST_ROWS, value.type());
+                    case MAX -> call(WindowCall.Kind.MAX, value, 0, MOST_ROWS, value.type());
+                    case COUNT ->
+                        call.distinct() ? call(WindowCall.Kind.REPEATS, value, -MOST_ROWS, -1, Type.BOOLEAN) : null;
+                    case SUM, AVG, BOOL_AND, BOOL_OR -> null;
+                });
+    }
+
+    private static Atom.Ranked.Call call(WindowCall.Kind kind, Term argument, long from, long to, Type type) {
+        Frame frame = Frame.rows(from == 0 ? Frame.Bound.CURRENT : Frame.Bound.at(from), Frame.Bound.at(to));
+        Object parameter = kind == WindowCall.Kind.REPEATS ? MOST_ROWS : null;
+        return new Atom.Ranked.Call(new WindowCall(kind, Expression.ONE, frame, parameter, type), argument);
+    }
+
+    /** Groups some rows by some keys. It gives the keys, and then the calls. */
+    interface Grouping {
+        NormalRelation of(Rows rows, List<Term> keys, List<Aggregation.Call> calls);
+    }
+
+    /** Gives the keys, and then the calls. */
+    NormalRelation grouped(Grouping grouping) {
+        List<List<Aggregation.Call>> parts = calls.stream().map(this::partsOf).toList();
+        NormalRelation groups = grouping.of(
+                Rows.of(layer),
+                keys.stream().map(key -> Rankings.passedOn(key, rows)).toList(),
+                parts.stream().flatMap(List::stream).toList());
+        var columns = new ArrayList<>(groups.columns().subList(0, keys.size()));
+        Iterator<Term> results = groups.columns().listIterator(keys.size());
+        for (List<Aggregation.Call> own : parts) {
+            Term first = results.next();
+            columns.add(own.size() == 1 ? first : Terms.call(Function.ADD, Type.BIGINT, first, results.next()));
+        }
+        return groups.with(columns);
+    }
+
+    /** One aggregate over the layer's rows, or two counts that add up. */
+    private List<Aggregation.Call> partsOf(Aggregation.Call call) {
+        Term value = Rankings.passedOn(call.argument(), rows);
+        Optional<Term> ofRun = overRun(call).map(this::result);
+        if (ofRun.isEmpty()) {
+            return List.of(call.over(value));
+        }
+        Term isLong = Terms.test(Function.LESS, Terms.literal(MOST_ROWS, Type.BIGINT), result(NEIGHBOURS));
+        if (call.kind() != AggregateCall.Kind.COUNT) {
+            Term once = Terms.when(Terms.test(Function.IS_NULL, result(PREVIOUS)), ofRun.get());
+            return List.of(call.over(Terms.call(Function.CASE, value.type(), isLong, value, once)));
+        }
+        Term isNew = Terms.and(List.of(Terms.test(Function.NOT, isLong), Terms.test(Function.NOT, ofRun.get())));
+        return List.of(
+                new Aggregation.Call(call.kind(), Terms.when(isNew, Terms.ONE), false, call.type()),
+                call.over(Terms.when(isLong, value)));
+    }
+
+    private Term result(Atom.Ranked.Call call) {
+        List<Identity> ids = layer.window().orElseThrow().calls().stream()
+                .map(Atom.Ranked.Call::id)
+                .toList();
+        return rows.leaf(
+                new Attribute.WindowResult(ids.indexOf(call.id()), call.shape().type()));
+    }
+}
