@@ -35,6 +35,9 @@ public final class SlowNodes {
     /** Neighbours take a virtual machine's processors, and backfills its disk, in bursts that cost less than moving its shards twice. */
     private static final Duration CONFIRMATION_IF_MILD = Duration.ofSeconds(5);
 
+    /** No epoch waits for a flush, and a checkpoint can wait for so long. One flush of a busy cloud volume can take seconds. */
+    private static final Duration A_MOMENT_OF_A_DISK = Duration.ofSeconds(4);
+
     private static final Duration FIRST_PROBATION = Duration.ofSeconds(10);
     private static final Duration LONGEST_PROBATION = Duration.ofMinutes(5);
     private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(15);
@@ -53,6 +56,10 @@ public final class SlowNodes {
         Duration slowSince = Duration.ZERO;
         Duration probation = FIRST_PROBATION;
         boolean canHandOver;
+        Optional<Duration> stuckSince = Optional.empty();
+
+        /** Whether its disk is slow, and has not been seen to stay so. */
+        boolean mayPass;
 
         /** Gives the highest of the recent readings. */
         Latencies peakWith(Reading latest) {
@@ -83,6 +90,16 @@ public final class SlowNodes {
         return slow.containsKey(node) && histories.get(node).canHandOver;
     }
 
+    /** Whether a slow node's disk may be well again before moving its shards could pay. */
+    public boolean mayPass(NodeId node) {
+        return slow.containsKey(node) && histories.get(node).mayPass;
+    }
+
+    /** Whether a slow node has been unable to {@linkplain #canHandOver hand over} for more than a moment. */
+    public boolean isStuck(NodeId node, Duration now) {
+        return slow.containsKey(node) && hasLasted(histories.get(node).stuckSince, A_MOMENT_OF_A_DISK, now);
+    }
+
     /** Whether a report could change a verdict, and so is worth a {@link #review} at once. */
     public boolean isNews(NodeId node, Latencies latencies) {
         return histories.keySet().stream().anyMatch(this::isSuspect)
@@ -104,6 +121,7 @@ public final class SlowNodes {
         if (!histories.containsKey(node)) {
             histories.put(node, new History());
             slowIn.ifPresent(resource -> mark(node, resource, askedAt));
+            histories.get(node).mayPass = false;
         }
         histories.get(node).askedAt = askedAt;
     }
@@ -122,7 +140,7 @@ public final class SlowNodes {
         });
         for (NodeId node : up.keySet()) {
             if (slow.containsKey(node)) {
-                histories.get(node).canHandOver = canHandOver(slow.get(node), up.get(node), others(node, up));
+                judgeHowSlow(node, up.get(node), others(node, up), now);
                 reviewSlow(node, firstOver(0.5, up.get(node), others(node, up)).isEmpty(), up.keySet(), now);
             } else {
                 reviewWell(node, up.get(node), peaks, now);
@@ -160,6 +178,18 @@ public final class SlowNodes {
         }
     }
 
+    private void judgeHowSlow(NodeId node, Latencies own, List<Latencies> others, Duration now) {
+        History history = histories.get(node);
+        history.canHandOver = canHandOver(slow.get(node), own, others);
+        history.stuckSince = history.canHandOver ? Optional.empty() : Optional.of(history.stuckSince.orElse(now));
+        boolean hasLasted = hasLasted(Optional.of(history.slowSince), A_MOMENT_OF_A_DISK, now);
+        if (firstOver(1, own, others)
+                .filter(resource -> resource != Resource.DISK || hasLasted)
+                .isPresent()) {
+            history.mayPass = false;
+        }
+    }
+
     private void reviewSlow(NodeId node, boolean well, Set<NodeId> up, Duration now) {
         History history = histories.get(node);
         history.wellSince = well ? Optional.of(history.wellSince.orElse(now)) : Optional.empty();
@@ -181,6 +211,8 @@ public final class SlowNodes {
         history.suspectSince = Optional.empty();
         history.wellSince = Optional.empty();
         history.slowSince = now;
+        history.stuckSince = Optional.empty();
+        history.mayPass = resource == Resource.DISK;
         slow.put(node, resource);
     }
 

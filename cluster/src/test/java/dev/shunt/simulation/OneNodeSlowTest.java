@@ -160,6 +160,46 @@ class OneNodeSlowTest {
         assertThat(slow).isEmpty();
     }
 
+    /** On forty machines, single flushes took seconds during builds. */
+    @ParameterizedTest
+    @ValueSource(ints = {3_000, 3_400, 3_800})
+    void aDiskThatStallsForAMomentMovesNoShard(int millis) {
+        Rehearsal rehearsal = rehearse(5);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        long generation = cluster.state().generation().number();
+
+        cluster.disk(victim).delayOperations(Duration.ofMillis(millis));
+        rehearsal.world.runFor(Duration.ofMillis(300));
+        cluster.disk(victim).delayOperations(Duration.ZERO);
+        rehearsal.world.runFor(ofSeconds(6));
+        assertThat(rehearsal.await(cluster.operator.status()).nodes())
+                .anyMatch(node -> node.slow().isPresent());
+        rehearsal.finish();
+
+        assertThat(cluster.state().generation().number()).isEqualTo(generation);
+    }
+
+    /** Its checkpoints take too long for a handover, but they do go on. */
+    @Test
+    void aDiskThatIsSlowForHalfAMinuteSendsNoShardBackToACheckpoint() {
+        Rehearsal rehearsal = rehearse(3);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        long generation = cluster.state().generation().number();
+        cluster.network.chargeFor(
+                request -> request instanceof ToWorker.AwaitCheckpoint ? ofSeconds(3) : Duration.ZERO);
+        rehearsal.world.runFor(ofSeconds(10));
+
+        cluster.disk(victim).delayOperations(Duration.ofMillis(500));
+        rehearsal.world.runFor(ofSeconds(30));
+
+        assertThat(rehearsal.await(cluster.operator.status()).nodes())
+                .anyMatch(node -> node.slow().isPresent());
+        assertThat(cluster.state().generation().number()).isEqualTo(generation);
+        assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
+    }
+
     @Test
     void aSlowNodeWorksAgainWhenAnotherDies() {
         Rehearsal rehearsal = rehearse(3);

@@ -179,7 +179,7 @@ public final class Generations {
         fullDisks.review();
         catchUps.review();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
-        running.flatMap(driver -> choice.slowAmong(leadersOf(driver), roster::isTooSlowToHandOver))
+        running.flatMap(driver -> choice.slowAmong(leadersOf(driver), roster::mustLoseItsShards))
                 .ifPresent(node -> abandon(node + " is slow"));
         running.ifPresent(this::reviewHandover);
         predecessor = isServing()
@@ -251,7 +251,7 @@ public final class Generations {
                                 || (node.equals(term.transport().self()) && lead.hasSuccessor())))) {
             return Optional.of(LONGEST_PAUSE);
         }
-        if (choice.slowAmong(leaders, roster::isSlow).isPresent()) {
+        if (choice.slowAmong(leaders, roster::shouldGiveUpItsShards).isPresent()) {
             return Optional.of(PAUSE_FOR_A_SLOW_NODE);
         }
         Duration waited = term.loop().since(evenAt);

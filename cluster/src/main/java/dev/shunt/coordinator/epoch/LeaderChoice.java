@@ -94,11 +94,15 @@ final class LeaderChoice {
     }
 
     private boolean shouldNotLead(NodeId node) {
-        return roster.isSlow(node) || roster.isStopping(node);
+        return roster.shouldGiveUpItsShards(node) || roster.isStopping(node);
     }
 
     private boolean shouldNotBeginToLead(NodeId node) {
-        return shouldNotLead(node) || roster.isSuspect(node);
+        return shouldNotLead(node) || mayBeSlow(node);
+    }
+
+    private boolean mayBeSlow(NodeId node) {
+        return roster.isSlow(node) || roster.isSuspect(node);
     }
 
     private Optional<List<List<NodeId>>> readyCandidates(Predicate<NodeId> lastResort) {
@@ -138,8 +142,8 @@ final class LeaderChoice {
         SortedSet<NodeId> usable = roster.usable();
         return term.shape().shards().stream()
                 .allMatch(shard -> term.state().placement().of(shard).stream()
-                        .filter(node -> !roster.isSlow(node))
+                        .filter(node -> !roster.shouldGiveUpItsShards(node))
                         .allMatch(
-                                node -> usable.contains(node) && roster.holds(node, shard) && !roster.isSuspect(node)));
+                                node -> usable.contains(node) && roster.holds(node, shard) && !mayBeSlow(node)));
     }
 }

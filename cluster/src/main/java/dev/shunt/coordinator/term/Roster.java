@@ -227,6 +227,20 @@ public final class Roster {
         return isSlow(node) && (!slow.canHandOver(node) || slowFor(node).compareTo(PATIENCE_WITH_A_HANDOVER) > 0);
     }
 
+    /** Whether it is slow, and not only for a moment, as a disk may be. */
+    public boolean shouldGiveUpItsShards(NodeId node) {
+        return isSlow(node) && !slow.mayPass(node);
+    }
+
+    /** Whether its shards should move even if all must go back to a checkpoint for that. Epochs go on beside a slow disk. */
+    public boolean mustLoseItsShards(NodeId node) {
+        if (!slowIn(node).equals(Optional.of(Resource.DISK))) {
+            return isTooSlowToHandOver(node);
+        }
+        return slow.isStuck(node, term.loop().now())
+                || (shouldGiveUpItsShards(node) && slowFor(node).compareTo(PATIENCE) > 0);
+    }
+
     public Optional<Resource> slowIn(NodeId node) {
         return Optional.ofNullable(slow.all().get(node));
     }
