@@ -43,11 +43,6 @@ public record Capacity(ProcessorTimes.Cores cores, double sumsPerSecond, double 
         return sumsPerSecond * Math.pow(1 - stolen, CROWDING);
     }
 
-    /** The share of its time in which the node's part of the machine is running it, or waiting to. */
-    public double utilization() {
-        return own * cores.count() / cores.quota() / (1 - stolen);
-    }
-
     /** In sums a second. Nodes on the same cores get equal parts of one figure, whatever each has measured. */
     public static SortedMap<NodeId, Double> speeds(Map<NodeId, Capacity> nodes) {
         Map<String, List<Capacity>> machines = nodes.values().stream().collect(groupingBy(node -> node.cores.id()));

@@ -222,7 +222,6 @@ public final class Generations {
             return;
         }
         handoverReviewedAt = term.loop().now();
-        choice.reviewSpeeds();
         coldNodes.review(leadersOf(driver));
         pauseWorthAHandover(driver).ifPresentOrElse(handover::request, handover::callOff);
         if (handover.isReady() && !lead.handOverIfDue()) {

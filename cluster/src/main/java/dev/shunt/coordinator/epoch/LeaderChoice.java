@@ -1,74 +1,44 @@
 package dev.shunt.coordinator.epoch;
 
-import dev.shunt.coordinator.placement.LeaderBalancer;
+import dev.shunt.coordinator.placement.PlacementPolicy;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
-import dev.shunt.health.Capacity;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
-import java.util.TreeMap;
-import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Which nodes should lead the shards, as things stand. */
 final class LeaderChoice {
-    private static final Duration SPEED_REVIEW_INTERVAL = Duration.ofSeconds(1);
-
     private final LeaderTerm term;
     private final Roster roster;
     private final FailingDisks disks;
-    private final LeaderBalancer balancer;
-    private Duration speedsReviewedAt;
 
     LeaderChoice(LeaderTerm term, Roster roster, FailingDisks disks) {
         this.term = term;
         this.roster = roster;
         this.disks = disks;
-        speedsReviewedAt = term.loop().now();
-        balancer = new LeaderBalancer(term.transport().self(), speedsReviewedAt);
-    }
-
-    void reviewSpeeds() {
-        if (term.loop().since(speedsReviewedAt).compareTo(SPEED_REVIEW_INTERVAL) < 0) {
-            return;
-        }
-        speedsReviewedAt = term.loop().now();
-        var capacities = new TreeMap<NodeId, Capacity>();
-        roster.reports().forEach((node, report) -> report.capacity().ifPresent(known -> capacities.put(node, known)));
-        SortedSet<NodeId> usable = roster.usable();
-        preferred(shard -> placed(shard, usable), this::shouldNotLead)
-                .ifPresent(candidates -> balancer.review(capacities, candidates, speedsReviewedAt));
     }
 
     /** Whether a new generation would have better leaders, and is not better put off until more replicas are ready. */
     boolean canImproveOn(List<NodeId> leaders) {
-        if (!disks.isEmpty()) {
-            return false;
-        }
-        if (allReplicasAreReady()) {
-            return !approves(leaders);
-        }
-        // A new leader reads its files cold, which takes too long while a lost node's replicas are copied.
-        return roster.usable().containsAll(term.shape().staying())
-                && readyCandidates(this::shouldNotBeginToLead)
-                        .filter(candidates -> balancer.canRelieve(leaders, candidates))
-                        .isPresent();
+        return disks.isEmpty() && allReplicasAreReady() && !approves(leaders);
     }
 
     /** Whether these are the best placed. */
     boolean approves(List<NodeId> leaders) {
         return disks.isEmpty()
-                && readyCandidates(this::shouldNotLead).map(balancer::leaders).equals(Optional.of(leaders));
+                && readyCandidates(this::shouldNotLead)
+                        .map(PlacementPolicy::leaders)
+                        .equals(Optional.of(leaders));
     }
 
     /** Empty while some shard has no usable replica: then the cluster waits, as it must not go on without the data. */
     Optional<List<NodeId>> forANewGeneration() {
-        return readyCandidates(this::shouldNotBeginToLead).map(balancer::leaders);
+        return readyCandidates(this::shouldNotBeginToLead).map(PlacementPolicy::leaders);
     }
 
     /** Whether each shard has a replica that is up and will stay, even one that has yet to copy the last checkpoint. */
@@ -105,17 +75,13 @@ final class LeaderChoice {
         return roster.isSlow(node) || roster.isSuspect(node);
     }
 
+    /** For each shard. Empty if one has none. */
     private Optional<List<List<NodeId>>> readyCandidates(Predicate<NodeId> lastResort) {
         SortedSet<NodeId> usable = roster.usable();
-        return preferred(shard -> candidates(shard, usable), lastResort);
-    }
-
-    /** For each shard. Empty if one has none. */
-    private Optional<List<List<NodeId>>> preferred(
-            Function<ShardId, List<NodeId>> among, Predicate<NodeId> lastResort) {
         var candidates = new ArrayList<List<NodeId>>();
         for (ShardId shard : term.shape().shards()) {
-            candidates.add(ifPossibleWithout(lastResort, ifPossibleWithout(roster::isStopping, among.apply(shard))));
+            candidates.add(
+                    ifPossibleWithout(lastResort, ifPossibleWithout(roster::isStopping, candidates(shard, usable))));
         }
         return candidates.stream().anyMatch(List::isEmpty) ? Optional.empty() : Optional.of(candidates);
     }
@@ -143,7 +109,6 @@ final class LeaderChoice {
         return term.shape().shards().stream()
                 .allMatch(shard -> term.state().placement().of(shard).stream()
                         .filter(node -> !roster.shouldGiveUpItsShards(node))
-                        .allMatch(
-                                node -> usable.contains(node) && roster.holds(node, shard) && !mayBeSlow(node)));
+                        .allMatch(node -> usable.contains(node) && roster.holds(node, shard) && !mayBeSlow(node)));
     }
 }
