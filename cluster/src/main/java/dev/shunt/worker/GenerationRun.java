@@ -1,5 +1,6 @@
 package dev.shunt.worker;
 
+import java.time.Duration;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -383,6 +384,11 @@ final class GenerationRun {
         @Override
         public void send(NodeId to, LoanMessage message) {
             var _ = watched(transport.send(to, ToWorker.LEND, new ToWorker.Lending(generation(), message)));
+        }
+
+        @Override
+        public Duration now() {
+            return threads.loop().now();
         }
 
         @Override

@@ -1,5 +1,6 @@
 package dev.shunt.testing;
 
+import java.time.Duration;
 import dev.shunt.batch.Sizes;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
@@ -130,6 +131,11 @@ public final class EngineRig implements AutoCloseable {
                         public void send(NodeId to, LoanMessage message) {
                             loans += message instanceof LoanMessage.Loan ? 1 : 0;
                             scheduler.deliver(() -> started.get(to.number()).receive(self, message));
+                        }
+
+                        @Override
+                        public Duration now() {
+                            return Duration.ZERO;
                         }
 
                         @Override

@@ -22,6 +22,8 @@ final class Lender {
 
     private record Lent(ScanPieces scan, ScanPieces.Deal deal) {}
 
+    final ScanSlowdown slowdown;
+
     private final BulkBuilder builder;
     private final OtherReplicas replicas;
     private final int leastBacklog;
@@ -38,11 +40,16 @@ final class Lender {
     Lender(BulkBuilder builder, OtherReplicas replicas) {
         this.builder = builder;
         this.replicas = replicas;
+        slowdown = new ScanSlowdown(builder.resources.threads());
         // The random tests have tiny batches, and so lend from a dozen rows too.
         leastBacklog = Math.min(LEAST_BACKLOG, builder.resources.sizes().batchRows() / 16);
     }
 
     synchronized void add(ScanPieces scan) {
+        slowdown.observe(!builder.scansArePaused, replicas.now());
+        if (scans.stream().allMatch(ScanPieces::isDealt)) {
+            slowdown.forget();
+        }
         scans.add(scan);
     }
 
@@ -74,6 +81,7 @@ final class Lender {
     private synchronized Map<NodeId, LoanMessage.Wanted> wants() {
         forgetEnded();
         var wants = new TreeMap<NodeId, LoanMessage.Wanted>();
+        slowdown.observe(!builder.scansArePaused, replicas.now());
         if (scans.isEmpty() || builder.scansArePaused) {
             return wants;
         }
@@ -127,6 +135,7 @@ final class Lender {
                         .filter(scan -> !isPaced(scan))
                         .mapToDouble(Lender::timesOfAPiece)
                         .sum()
+                * slowdown.factor()
                 / builder.resources.threads());
     }
 

@@ -23,7 +23,7 @@ public sealed interface LoanMessage {
      * It replaces the sender's earlier one.
      *
      * @param checkpoint which the follower holds. It has the scan's snapshot, and so have all that follow it until the scan has ended
-     * @param backlog the times of a piece that each of the leader's threads has yet to scan for
+     * @param backlog how long the leader would go on scanning alone, in the times of a piece
      */
     record Wanted(ScanKey scan, int shard, CheckpointId checkpoint, long backlog) implements LoanMessage {}
 

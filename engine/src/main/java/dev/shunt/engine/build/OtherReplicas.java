@@ -1,5 +1,6 @@
 package dev.shunt.engine.build;
 
+import java.time.Duration;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
@@ -14,6 +15,11 @@ public interface OtherReplicas {
         public void send(NodeId to, LoanMessage message) {}
 
         @Override
+        public Duration now() {
+            return Duration.ZERO;
+        }
+
+        @Override
         public void execute(Runnable task) {
             task.run();
         }
@@ -26,6 +32,9 @@ public interface OtherReplicas {
 
     /** It may arrive late, twice or out of order. If it is lost, the generation must end. */
     void send(NodeId to, LoanMessage message);
+
+    /** By a monotonic clock. It decides only whether followers are called, and never a row. */
+    Duration now();
 
     /** Runs a task that reads a few blocks. It must not wait for the backfills' threads, which are busiest where help is needed. */
     void execute(Runnable task);

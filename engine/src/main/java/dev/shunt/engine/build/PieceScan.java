@@ -154,6 +154,10 @@ final class PieceScan implements AutoCloseable {
         return Math.max(rowsRead(), rowsGiven);
     }
 
+    long processorNanos() {
+        return nanos;
+    }
+
     /** Once it has ended, sizes later pieces by it. */
     void measure(long storedRows) {
         plan.pieceSize.measured(storedRows, nanos, rowsToCharge());

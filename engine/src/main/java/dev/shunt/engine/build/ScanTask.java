@@ -122,6 +122,7 @@ final class ScanTask implements BuildTask {
             reading.measure(deal.rows());
         }
         addNextTask();
+        builder.lender.slowdown.spent(reading.processorNanos());
         scan.ended(deal, reading.rowsRead());
     }
 
