@@ -130,7 +130,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Upkeep is priced against what it replaces (Q1, ST1)](upkeep-against-what-it-replaces.md)
 - [Fewer passes in a migration](fewer-passes.md)
 - [Grants](grants.md)
-- [Slower machines lead fewer shards](leaders-by-speed.md)
+- [Slower machines lead fewer shards](leaders-by-speed.md), and what replaced that: [any replica scans pieces of a backfill](pieces-on-any-replica.md)
 - [Reads for applications](reads-for-applications.md)
 - [A heap that does not grow with the data, and files that are not in memory](state-beyond-the-heap.md)
 - [What each store costs](store-costs.md)

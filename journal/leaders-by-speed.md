@@ -1,5 +1,7 @@
 # Slower machines lead fewer shards
 
+This was deleted once [followers could scan pieces](pieces-on-any-replica.md).
+
 **Problem.** Every epoch and every stage of a backfill waits for the last node. On [forty virtual machines](forty-machines-new-engine.md) the median was 59% busy and the busiest 95%,
 and on fifteen one was at 95% throughout. Each led four shards all the same.
 

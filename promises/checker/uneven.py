@@ -31,7 +31,7 @@ class UnevenFleet(Fleet):
 
 def costly_views(family, version):
     """A condition that every row meets, and that makes a scan last."""
-    costly = "strpos(upper(repeat(CAST(id AS TEXT), 600)), 'X') = 0 AND "
+    costly = "strpos(upper(repeat(CAST(id AS TEXT), 1000)), 'X') = 0 AND "
     return graph.views(family, version).replace(" WHERE i.amount %", f" WHERE {costly.replace('(id', '(i.id')}i.amount %").replace(
         " WHERE amount %", f" WHERE {costly}amount %")
 

@@ -1,6 +1,5 @@
 package dev.shunt.worker;
 
-import java.time.Duration;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -31,6 +30,7 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import dev.shunt.value.SqlException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;

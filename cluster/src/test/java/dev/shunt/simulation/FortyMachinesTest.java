@@ -44,12 +44,9 @@ class FortyMachinesTest {
         assertThat(outcome.worstLag()).as("%s", outcome).isLessThanOrEqualTo(ofSeconds(5));
     }
 
-    /** One move relieves the machines that are slow throughout. The real ones had a new generation every 37 s. */
+    /** The real ones had a new generation every 37 s. */
     @Test
-    @ExpectedToFail(
-            value = "Leaders follow the machines' speeds as those wander",
-            withExceptions = AssertionError.class)
-    void theLeadersSettle() {
-        assertThat(outcome.generations()).as("%s", outcome).isLessThanOrEqualTo(1);
+    void theLeadersStay() {
+        assertThat(outcome.generations()).as("%s", outcome).isZero();
     }
 }

@@ -380,6 +380,27 @@ class ResumeTest {
         assertThat(scanned(rehearsal.await(migration).orElseThrow())).isGreaterThan(atThePause);
     }
 
+    @Test
+    void inAGenerationThatHasLastedTheyDoNotWaitForTheirFirstCheckpoint() {
+        Rehearsal rehearsal = longScan(1, 3_000);
+        rehearsal.cluster.traffic.stop();
+        rehearsal.world.runFor(ofSeconds(10));
+        var migration = rehearsal.cluster.operator.migrate(Change.IN_PLACE.target());
+        rehearsal.cluster.network.chargeFor(
+                request -> request instanceof ToWorker.AwaitCheckpoint ? ofSeconds(20) : Duration.ZERO);
+
+        rehearsal.world.runUntil("a scan", Calm.PATIENCE, () -> rehearsal.rowsScanned() > 0);
+        rehearsal.world.runFor(ofSeconds(3));
+        long early = rehearsal.rowsScanned();
+        rehearsal.world.runFor(ofSeconds(9));
+        long atThePause = rehearsal.rowsScanned();
+        rehearsal.world.runFor(ofSeconds(4));
+
+        assertThat(atThePause).isGreaterThan(2 * early).isEqualTo(rehearsal.rowsScanned());
+        rehearsal.cluster.network.chargeFor(_ -> Duration.ZERO);
+        assertThat(scanned(rehearsal.await(migration).orElseThrow())).isGreaterThan(atThePause);
+    }
+
     private static long scanned(MigrationReport report) {
         return report.work().stream().mapToLong(TableWork::rowsRead).sum();
     }

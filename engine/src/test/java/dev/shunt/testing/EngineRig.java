@@ -1,6 +1,5 @@
 package dev.shunt.testing;
 
-import java.time.Duration;
 import dev.shunt.batch.Sizes;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
@@ -35,6 +34,7 @@ import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import dev.shunt.work.WorkContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

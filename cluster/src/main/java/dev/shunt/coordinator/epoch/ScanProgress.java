@@ -18,12 +18,13 @@ final class ScanProgress {
     private final LeaderTerm term;
     private final GenerationWorkers workers;
     private final OpenRanges ranges = new OpenRanges();
-    private final ScanWindow window = new ScanWindow();
+    private final ScanWindow window;
     private int uncommitted;
 
     ScanProgress(LeaderTerm term, GenerationWorkers workers) {
         this.term = term;
         this.workers = workers;
+        window = new ScanWindow(term.loop().now());
     }
 
     OpenRanges ranges() {

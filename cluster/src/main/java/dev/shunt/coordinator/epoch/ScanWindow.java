@@ -5,7 +5,8 @@ import java.util.Optional;
 
 /**
  * Bounds what a failover can cost a generation's scans: they pause once they have run for so long since the last recorded checkpoint
- * was cut. They begin with a short range, which even a brief generation can save, and see that recorded before they read on.
+ * was cut. A new generation may be one of many that fail within seconds. So its scans begin with a short range, and see that
+ * recorded before they read on. That wait is two epochs and a checkpoint on all nodes, which a generation that has lasted is spared.
  */
 final class ScanWindow {
     /** Scans keep their full speed while a checkpoint takes under half of this. */
@@ -19,6 +20,7 @@ final class ScanWindow {
     /** A checkpoint follows each range. */
     private static final Duration OVERDUE = OpenRanges.RANGE.multipliedBy(2);
 
+    private final Duration generationBeganAt;
     private Optional<Duration> recordedAt = Optional.empty();
     private Duration width = NARROWEST;
     private Duration updatedAt = Duration.ZERO;
@@ -31,6 +33,10 @@ final class ScanWindow {
 
     private boolean hasFinishedAStep;
     private boolean cutHasAStep;
+
+    ScanWindow(Duration now) {
+        generationBeganAt = now;
+    }
 
     /** No migration is being built, so the next scans are first ones again. */
     void narrow() {
@@ -49,6 +55,9 @@ final class ScanWindow {
     /** Says whether any scan runs from now on. */
     void scanning(boolean fromNow, Duration now) {
         scanned = scannedAt(now);
+        if (scanned.equals(recorded) && now.minus(generationBeganAt).compareTo(WIDEST) >= 0) {
+            width = WIDEST;
+        }
         updatedAt = now;
         scanning = fromNow;
     }

@@ -1,11 +1,11 @@
 package dev.shunt.engine.build;
 
-import java.time.Duration;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /** What a node needs to lend pieces of its scans to its followers, and to borrow those of the shards that it follows. */

@@ -1,0 +1,56 @@
+# Any replica scans pieces of a backfill
+
+**Problem.** On forty machines at `f18330ba` the mean machine was 36-48% busy during a change, as each stage waited for the slowest. [Moving leaders by speed](leaders-by-speed.md) was meant to
+mend that. It made 48 generations in 30 minutes, and left up to six machines without a shard.
+
+## The design
+A follower holds the same files as its leader, and from the next checkpoint on also a backfill's snapshot. It is then just like a generation that resumes: it reads between keys that
+it has not chosen, from runs that a checkpoint wrote. So no operator changed. `LoanMessage` has the protocol and its safety argument.
+
+| Choice | Taken | Why not the other |
+|---|---|---|
+| Whose range has a follower's rows | The leader's. The follower says that it is done once all shards have acknowledged them | In its own range, its END would have to wait for whether it is still wanted. That costs every short backfill a round trip |
+| Who begins | The leader names a scan, and the follower asks when its own pieces have run out | A follower that asks blindly opens snapshots in vain, and cannot know who is furthest behind |
+| Which checkpoint | Any of this generation that the follower has staged | Waiting until it is recorded and installed adds a probe, and the files are the same |
+| A follower fails | The generation ends, as for any member | Taking a loan back needs its rows kept apart on all shards until it is done |
+
+Nothing is sent before the first checkpoint after a backfill's start, or while the leader has less than about a second left.
+
+## Figures
+All are in simulation, where a task keeps a core busy for the rows that it has read, by its machine's speed. No real machines of unequal speed have run this yet.
+
+`BorrowedPiecesTest`: four nodes, one at a fifth of the speed. One change, in seconds.
+
+| | |
+|---|--:|
+| All at full speed | 4.5 |
+| No loans | 17.9 |
+| Loans, answered by a task on the leader's backfill threads | 10.5 |
+| **Loans, answered on a thread for reads** | **5.9** |
+
+`FortyMachines`, with 16 nodes at the speeds of the real run, for 220 s. A sound machine scans for 10 s. Epochs take 0.3 of it, and a follower pays a quarter of a shard's scan for its copies.
+Moving a leader costs its handover and a slow first epoch, but no cold files. One seed.
+
+| | A change, s | New generations |
+|---|--:|--:|
+| Neither | 41.5 | 0 |
+| Leaders by speed | 39.4 | 4 |
+| Both | 36.2 | 4 |
+| **Loans** | **29.6** | 0 |
+
+So `LeaderBalancer` and `NodeSpeeds` were deleted. They are in `c1ad8fcb`, with which `spikes/uneven-machines` builds.
+
+## What else the cores waited for
+- **The first checkpoint.** Each migration's scans paused after 0.75 s until a checkpoint had their first range: 4 to 6 s on all nodes, in those runs. That is for [failovers within seconds of each other](bugs/close-failovers-kept-nothing.md),
+  so a generation that has lasted 10 s now skips it. A failover in a migration's first seconds then costs what one in its middle does.
+- **A disk that stalls.** Six times in the real run one node's flush took half a second or more. Each time its shards moved away and back, and once the handover took over 10 s, so all went back to a checkpoint.
+  No epoch waits for a flush. So the shards now stay unless the disk is still slow 4 s later, and the handover has a minute. The price: a disk that hangs for good keeps its shards for 7 s, and not 3.
+
+## Wrong guesses
+- **That lending could be one more task of the leader's.** The leader that needs help is the one whose threads are slowest to come free. Followers waited 0.5-0.8 s for each loan of 0.12 s.
+- **That processor time tells how much a leader has left.** With real processes on a crowded machine, three changes of 7 to 9 s called nobody. The leader now multiplies it by how much longer its scans have really taken.
+
+## What is left
+- Only a shard's two followers can help, and a node has about four partners. Two slow machines in one set share them.
+- The leader still sorts and writes all its shards' rows, and rows that would have stayed on their shard now cross the network.
+- A pass that cannot be cut, such as the few changes of a source with lookups, stays with its leader.
