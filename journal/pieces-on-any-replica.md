@@ -40,6 +40,11 @@ Moving a leader costs its handover and a slow first epoch, but no cold files. On
 
 So `LeaderBalancer` and `NodeSpeeds` were deleted. They are in `c1ad8fcb`, with which `spikes/uneven-machines` builds.
 
+With the two changes below and the leader's real pace, a change takes 25.5 s in the first 100 s, which is what `FortyMachinesTest` runs.
+
+The promise check's `borrowers` kills, pauses and cuts off real followers during a loan. With seed 6 all six faults met one, and every promise held. With seed 5, before the second wrong guess below was mended,
+three found no loan, and the rest held.
+
 ## What else the cores waited for
 - **The first checkpoint.** Each migration's scans paused after 0.75 s until a checkpoint had their first range: 4 to 6 s on all nodes, in those runs. That is for [failovers within seconds of each other](bugs/close-failovers-kept-nothing.md),
   so a generation that has lasted 10 s now skips it. A failover in a migration's first seconds then costs what one in its middle does.

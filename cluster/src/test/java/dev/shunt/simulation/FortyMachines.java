@@ -9,6 +9,7 @@ import static java.time.Duration.ofSeconds;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.Database;
+import dev.shunt.engine.build.LoanMessage;
 import dev.shunt.health.Capacity;
 import dev.shunt.health.ProcessorTimes.Cores;
 import dev.shunt.protocol.Portion;
@@ -19,14 +20,18 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.network.SimulatedWork;
+import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
+import dev.shunt.transport.Endpoint;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
@@ -46,8 +51,18 @@ final class FortyMachines {
      * @param worstLag from a commit to its publication
      * @param generations those that began
      * @param changes those that went live
+     * @param timeToLive their mean
      */
-    record Outcome(double rate, double lowestRate, Duration worstLag, long generations, int changes) {}
+    record Outcome(
+            double rate, double lowestRate, Duration worstLag, long generations, int changes, Duration timeToLive) {}
+
+    enum Stages {
+        /** They have few rows, and last 10 s on any machine. That is quick to simulate. */
+        HELD_UP,
+
+        /** They take each machine as long as its rows do. */
+        SCANNED
+    }
 
     private static final Path SPEEDS = Path.of("cluster/src/test/resources/simulation/forty-machines.txt");
 
@@ -58,7 +73,7 @@ final class FortyMachines {
     private static final int FIRST_MACHINE = 19;
 
     private static final int CORES = 4;
-    private static final int SECONDS = 100;
+    private static final int SECONDS = Integer.getInteger("simulation.seconds", 100);
 
     /** As in the benchmark, each writer waits for its answer, and then catches up with its schedule. */
     private static final int WRITERS = 16;
@@ -78,7 +93,19 @@ final class FortyMachines {
     private static final Duration A_SAVE = ofSeconds(1);
     private static final Duration A_STAGE = ofSeconds(10);
 
+    /** Each shard's scan takes one core for 7 s, and so 10 s on a sound machine beside its other work. */
+    private static final int ROWS_OF_A_SHARD = 140;
+
+    private static final SimulatedCores.Model SCANS = new SimulatedCores.Model(CORES, ofMillis(50));
+
+    /** A quarter of a shard's scan. A follower pays it again when it joins one. */
+    private static final Duration LOADING_COPIES = ofMillis(1_750);
+
+    /** The share of a sound machine that steady ingest took, for an even share of the leaders. No follower can take that over. */
+    private static final double OTHER_WORK = 0.3;
+
     private final long seed;
+    private final Stages stages;
     private final World world;
     private final SimulatedCluster cluster;
     private final double[] speeds = new double[NODES];
@@ -86,22 +113,29 @@ final class FortyMachines {
     private boolean changing;
     private long acknowledged;
     private int changes;
+    private Duration timeToLive = Duration.ZERO;
 
-    private FortyMachines(long seed) {
+    private FortyMachines(long seed, Stages stages) {
         this.seed = seed;
+        this.stages = stages;
         world = new World(seed);
+        Setup setup = Setup.steady()
+                .withNodes(NODES)
+                .withShards(NODES * CORES)
+                .withSlowestTask(ofMillis(1))
+                .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 100_000_000))
+                .with(new Limits(512 << 20, 6_000_000, Integer.MAX_VALUE));
         cluster = new SimulatedCluster(
                 world,
-                Setup.steady()
-                        .withNodes(NODES)
-                        .withShards(NODES * CORES)
-                        .withSlowestTask(ofMillis(1))
-                        .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 100_000_000))
-                        .with(new Limits(512 << 20, 6_000_000, Integer.MAX_VALUE)));
+                switch (stages) {
+                    case HELD_UP -> setup;
+                    case SCANNED ->
+                        setup.withOrders(NODES * CORES * ROWS_OF_A_SHARD).with(SCANS);
+                });
     }
 
-    static Outcome run(long seed) {
-        return new FortyMachines(seed).run();
+    static Outcome run(long seed, Stages stages) {
+        return new FortyMachines(seed, stages).run();
     }
 
     private Outcome run() {
@@ -115,12 +149,16 @@ final class FortyMachines {
 
         changing = true;
         followTheSpeeds();
-        SlowStages.begin(cluster, A_STAGE);
+        switch (stages) {
+            case HELD_UP -> SlowStages.begin(cluster, A_STAGE);
+            case SCANNED -> chargeFollowersForCopies();
+        }
         keepChanging();
         long firstGeneration = cluster.state().generation().number();
         var totals = new long[SECONDS + 1];
         totals[0] = acknowledged;
         for (int second = 1; second <= SECONDS; second++) {
+            cluster.nodes().forEach(node -> cluster.speeds.put(node, speedOfScans(node)));
             world.runFor(ofSeconds(1));
             totals[second] = acknowledged;
         }
@@ -133,7 +171,31 @@ final class FortyMachines {
                 lowest / 10.0 / ROWS_A_SECOND,
                 cluster.audits.writes().longestUnseen(),
                 cluster.state().generation().number() - firstGeneration,
-                changes);
+                changes,
+                timeToLive.dividedBy(Math.max(1, changes)));
+    }
+
+    /** They keep an eighth of the cores whatever else there is to do. */
+    private double speedOfScans(NodeId node) {
+        double speed = speeds[node.number()];
+        int led = Collections.frequency(cluster.state().generation().leaders(), node);
+        return Math.max(speed / 8, speed - OTHER_WORK * led / CORES);
+    }
+
+    private void chargeFollowersForCopies() {
+        var asks = new HashMap<NodeId, List<Object>>();
+        var joined = new HashMap<NodeId, List<Object>>();
+        world.watch(new Observer() {
+            @Override
+            public <Q> void sending(NodeId from, NodeId to, Endpoint<Q, ?> endpoint, Q request) {
+                LoanMessage message = request instanceof ToWorker.Lending lending ? lending.message() : null;
+                if (message instanceof LoanMessage.Ask ask) {
+                    asks.put(from, List.of(ask.scan(), ask.shard()));
+                } else if (message instanceof LoanMessage.Loan && !asks.get(to).equals(joined.put(to, asks.get(to)))) {
+                    cluster.cores.get(to).occupyOne(LOADING_COPIES);
+                }
+            }
+        });
     }
 
     private Duration waitOf(Object request) {
@@ -182,6 +244,7 @@ final class FortyMachines {
 
     private void keepChanging() {
         definition = definition.toggle(Feature.OTHER_KEY);
+        Duration start = world.now();
         var _ = cluster.operator.migrate(definition).whenComplete((report, failure) -> {
             world.check(
                     failure == null && report.orElseThrow().phase() == Phase.DONE,
@@ -189,6 +252,7 @@ final class FortyMachines {
                     report,
                     failure);
             changes++;
+            timeToLive = timeToLive.plus(world.now().minus(start));
             world.after(ofSeconds(3), this::keepChanging);
         });
     }

@@ -4,16 +4,19 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Judges one run of {@link FortyMachines} by what the benchmark should reach on the real ones. */
 class FortyMachinesTest {
+    private static final long SEED = Long.getLong("simulation.seed", 1);
+
     private static FortyMachines.Outcome outcome;
 
     @BeforeAll
     static void run() {
-        outcome = FortyMachines.run(Long.getLong("simulation.seed", 1));
+        outcome = FortyMachines.run(SEED, FortyMachines.Stages.HELD_UP);
     }
 
     @Test
@@ -42,6 +45,18 @@ class FortyMachinesTest {
             withExceptions = AssertionError.class)
     void andWithinFiveSeconds() {
         assertThat(outcome.worstLag()).as("%s", outcome).isLessThanOrEqualTo(ofSeconds(5));
+    }
+
+    /** Without loans a change takes about 40 s of simulated time. */
+    @Test
+    @Tag("long")
+    void noChangeWaitsForTheSlowestMachinesScans() {
+        FortyMachines.Outcome scanned = FortyMachines.run(SEED, FortyMachines.Stages.SCANNED);
+
+        assertThat(scanned.changes()).as("%s", scanned).isGreaterThanOrEqualTo(3);
+        assertThat(scanned.timeToLive()).as("%s", scanned).isLessThan(ofSeconds(30));
+        assertThat(scanned.generations()).as("%s", scanned).isZero();
+        assertThat(scanned.worstLag()).as("%s", scanned).isLessThan(Rehearsal.FRESHNESS);
     }
 
     /** The real ones had a new generation every 37 s. */

@@ -84,6 +84,7 @@ final class SimulatedCluster implements Observer {
     /** Of the {@link SimulatedCores}, where it is not 1. */
     final Map<NodeId, Double> speeds = new HashMap<>();
 
+    final Map<NodeId, SimulatedCores> cores = new HashMap<>();
     final Map<NodeId, Capacity> capacities = new HashMap<>();
 
     final Map<NodeId, ClusterShape> savedShapes = new HashMap<>();
@@ -277,8 +278,11 @@ final class SimulatedCluster implements Observer {
     private BuildResources buildsOf(NodeProcess process) {
         NodeId node = process.node();
         BuildResources builds = setup.cores()
-                .map(model -> new SimulatedCores(model, process.newThread(), () -> speeds.getOrDefault(node, 1.0))
-                        .resources())
+                .map(model -> {
+                    cores.put(
+                            node, new SimulatedCores(model, process.newThread(), () -> speeds.getOrDefault(node, 1.0)));
+                    return cores.get(node).resources();
+                })
                 .orElseGet(() -> new BuildResources(process.newPool(setup.slowestTask()), 2, 64 << 10));
         return builds.within(builds.limit().leaving(trailOf(node)).counting(world::overwhelms));
     }

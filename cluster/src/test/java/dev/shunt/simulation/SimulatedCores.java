@@ -52,6 +52,12 @@ final class SimulatedCores implements Executor {
         startTasks();
     }
 
+    /** With work that reads no row here. */
+    void occupyOne(Duration processorTime) {
+        busy++;
+        freeOneAfter(processorTime.toNanos());
+    }
+
     private void startTasks() {
         while (busy < model.cores && !waiting.isEmpty()) {
             busy++;
@@ -65,7 +71,11 @@ final class SimulatedCores implements Executor {
         isInATask = true;
         task.run();
         isInATask = false;
-        thread.schedule(Duration.ofNanos((long) ((processorNanos() - before) / speed.getAsDouble())), () -> {
+        freeOneAfter(processorNanos() - before);
+    }
+
+    private void freeOneAfter(long processorNanos) {
+        thread.schedule(Duration.ofNanos((long) (processorNanos / speed.getAsDouble())), () -> {
             busy--;
             startTasks();
         });
