@@ -111,7 +111,7 @@ final class ClockChanges {
     private static Sample seriesOfLatest(Store.Groups latest) {
         return new Sample(times().map(time -> latest.accumulators().stream()
                         .map(each ->
-                                each.kind().isExtreme() ? Clock.constant(time).value() : (Object) 1L)
+                                each.kind().keepsValues() ? Clock.constant(time).value() : (Object) 1L)
                         .toArray())
                 .map(values -> new Sample.Row(values, 1, 0))
                 .toList());

@@ -142,7 +142,7 @@ record Writes(
                 rowBytes);
     }
 
-    /** The totals have a row for each group, and a MINIMUM or MAXIMUM one for each of its values. */
+    /** The totals have a row for each group, and any other accumulator one for each of its values. */
     private static List<Part> parts(
             Store.Groups groups,
             StoreInput input,
@@ -155,7 +155,7 @@ record Writes(
         var totals = new ArrayList<>(groups.keyColumns());
         for (Accumulator accumulator : groups.accumulators()) {
             int column = groups.keyWidth() + input.accumulators().indexOf(accumulator.id());
-            if (column >= groups.keyWidth() && accumulator.kind().isExtreme()) {
+            if (column >= groups.keyWidth() && accumulator.kind().keepsValues()) {
                 var values = new Sample(fed.rows().stream()
                         .filter(row -> row.values()[column] != null)
                         .toList());

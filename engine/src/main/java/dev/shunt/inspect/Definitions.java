@@ -65,6 +65,10 @@ public final class Definitions {
             when window.calls().stream().anyMatch(WindowCall::dependsOnTies) ->
                 Stream.of(repeated(
                         window.input(), Lists.concatenate(window.partition(), SortKey.values(window.order()))));
+            case Relation.Window window ->
+                window.calls().stream()
+                        .filter(call -> call.kind().isForFirstRow() && !Facts.equalMeansSame(call.argument()))
+                        .map(call -> equalButUnlike(window, call.argument()));
             case Relation.Sort sort
             when sort.limit().isPresent() || sort.offset() > 0 ->
                 Stream.of(repeated(sort.input(), SortKey.values(sort.order())));
@@ -92,6 +96,14 @@ public final class Definitions {
             when set.operator() != SetOperator.UNION || !set.all() -> Expressions.identity(set.types()).stream();
             default -> Stream.empty();
         };
+    }
+
+    /** A percentile or a mode may be either of 0 and -0. The order of the input need not show that, as another window may have sorted it. */
+    private static Relation equalButUnlike(Relation.Window window, Expression value) {
+        List<Expression> equal = Lists.concatenate(window.partition(), List.of(value));
+        var looks = new Relation.Aggregate(
+                window.input(), Lists.concatenate(equal, List.of(Expressions.appearance(value))), List.of());
+        return repeated(looks, Expressions.identity(looks.types()).subList(0, equal.size()));
     }
 
     private static Relation repeated(Relation rows, List<Expression> key) {

@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * ranking               the rows, then the values that order them     weights add up
  * totals of groups      the key, then one column for each total       totals add up
  * a MINIMUM or MAXIMUM  the key, then a value, most extreme first     weights add up
+ * a PERCENTILE          the key, then a value, in its order           weights add up
  * </pre>
  *
  * @param accumulators for groups, the ids of those that the columns after the key belong to

@@ -215,7 +215,7 @@ final class TestedValues {
                         && !groups.accumulators()
                                 .get(position - groups.keyWidth())
                                 .kind()
-                                .isExtreme();
+                                .keepsValues();
             case Store.Ranking ranking ->
                 ranking.inputs().stream()
                         .allMatch(input -> position >= input.flow().columns().size());

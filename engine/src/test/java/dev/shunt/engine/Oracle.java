@@ -1,6 +1,7 @@
 package dev.shunt.engine;
 
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.Percentile;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.window.WindowSlice;
 import dev.shunt.dataflow.Accumulator;
@@ -243,7 +244,7 @@ final class Oracle {
         List<List<Object>> rows = new ArrayList<>();
         inputs(groups).forEach((key, group) -> {
             List<Object> values = groups.accumulators().stream()
-                    .map(each -> accumulate(each.kind(), group.getOrDefault(each.id(), Map.of())))
+                    .map(each -> accumulate(each, group.getOrDefault(each.id(), Map.of())))
                     .toList();
             if (!values.getFirst().equals(0L)) {
                 rows.add(concatenate(key, values));
@@ -252,11 +253,19 @@ final class Oracle {
         return rows;
     }
 
-    private static Object accumulate(Accumulator.Kind kind, Map<Object, Long> values) {
+    private static Object accumulate(Accumulator accumulator, Map<Object, Long> values) {
         Stream<Object> present = values.keySet().stream().filter(value -> value != null && values.get(value) != 0);
         Comparator<Object> ascending = Values::compare;
         Comparator<Object> byBytes = Comparator.comparing(value -> bytes(List.of(value)), Arrays::compareUnsigned);
-        return switch (kind) {
+        return switch (accumulator.kind()) {
+            case PERCENTILE -> {
+                Percentile wanted = accumulator.percentile().orElseThrow();
+                List<Object> all = present.sorted(
+                                (wanted.descending() ? ascending.reversed() : ascending).thenComparing(byBytes))
+                        .flatMap(value -> Stream.generate(() -> value).limit(values.get(value)))
+                        .toList();
+                yield all.isEmpty() ? null : all.get(Math.max(0, (int) Math.ceil(wanted.fraction() * all.size()) - 1));
+            }
             case BIGINT_TOTAL ->
                 present.mapToLong(value -> (Long) value * values.get(value)).sum();
             case NUMERIC_TOTAL ->

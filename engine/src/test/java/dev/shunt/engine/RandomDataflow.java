@@ -2,6 +2,7 @@ package dev.shunt.engine;
 
 import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.Percentile;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.WindowCall;
@@ -116,13 +117,19 @@ final class RandomDataflow {
     }
 
     private Accumulator accumulator() {
-        Accumulator accumulator = new Accumulator(nextNumber++, draw.pick(List.of(Accumulator.Kind.values())));
+        Accumulator.Kind kind = draw.pick(List.of(Accumulator.Kind.values()));
+        Accumulator accumulator = new Accumulator(
+                nextNumber++,
+                kind,
+                kind == Accumulator.Kind.PERCENTILE
+                        ? Optional.of(new Percentile(draw.random().nextInt(5) / 4.0, false, draw.oneIn(2)))
+                        : Optional.empty());
         inputTypes.put(
                 accumulator.id(),
                 switch (accumulator.kind()) {
                     case BIGINT_TOTAL -> Type.BIGINT;
                     case NUMERIC_TOTAL -> draw.pick(List.of(Type.BIGINT, Type.NUMERIC));
-                    case MINIMUM, MAXIMUM -> draw.type();
+                    case MINIMUM, MAXIMUM, PERCENTILE -> draw.type();
                 });
         return accumulator;
     }
@@ -296,8 +303,7 @@ final class RandomDataflow {
         for (Store store : available) {
             if (store instanceof Store.Groups groups && settled.contains(store)) {
                 groups.accumulators().stream()
-                        .filter(each ->
-                                each.kind() == Accumulator.Kind.MINIMUM || each.kind() == Accumulator.Kind.MAXIMUM)
+                        .filter(each -> each.kind().keepsValues())
                         .forEach(each -> values.add(new Source.FedValues(groups.id(), each.id())));
             }
         }

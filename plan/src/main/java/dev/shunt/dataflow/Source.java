@@ -31,7 +31,7 @@ public sealed interface Source {
     record Stored(StoreId store) implements Source {}
 
     /**
-     * All that a MINIMUM or MAXIMUM of live groups has been fed: the group's key, then the value. Coarser groups are
+     * All that a MINIMUM, MAXIMUM or PERCENTILE of live groups has been fed: the group's key, then the value. Coarser groups are
      * filled from it. It is only for inputs, and cannot be read.
      */
     record FedValues(StoreId store, int accumulator) implements Source {}

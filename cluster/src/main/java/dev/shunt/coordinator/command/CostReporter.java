@@ -85,9 +85,7 @@ record CostReporter(LeaderTerm term) {
             case Store.Table _ -> "table";
             case Store.Groups _ when !grouping.contains(store.id()) -> "join keys";
             case Store.Groups groups ->
-                groups.accumulators().stream()
-                                .map(Accumulator::kind)
-                                .anyMatch(kind -> kind == Accumulator.Kind.MINIMUM || kind == Accumulator.Kind.MAXIMUM)
+                groups.accumulators().stream().map(Accumulator::kind).anyMatch(Accumulator.Kind::keepsValues)
                         ? "groups with min/max"
                         : "groups";
             case Store.Index index when index.order().isPresent() -> "index";

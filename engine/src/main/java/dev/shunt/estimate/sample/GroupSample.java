@@ -80,7 +80,7 @@ public final class GroupSample {
         return switch (store.accumulators().get(accumulator).kind()) {
             case BIGINT_TOTAL -> Math.round(total(rows, column) / groups);
             case NUMERIC_TOTAL -> BigDecimal.valueOf(Math.round(100 * total(rows, column) / groups), 2);
-            case MINIMUM, MAXIMUM -> anyValue(rows, column);
+            case MINIMUM, MAXIMUM, PERCENTILE -> anyValue(rows, column);
         };
     }
 

@@ -78,7 +78,7 @@ public record Sample(List<Row> rows, double size) {
                     : switch (accumulator.kind()) {
                         case BIGINT_TOTAL -> 0L;
                         case NUMERIC_TOTAL -> BigDecimal.ZERO;
-                        case MINIMUM, MAXIMUM -> null;
+                        case MINIMUM, MAXIMUM, PERCENTILE -> null;
                     };
         }
         return values;

@@ -12,7 +12,7 @@ import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 
-/** Reads a {@link dev.shunt.dataflow.Source.FedValues}: a group's key, and then one value of its MINIMUM or MAXIMUM. */
+/** Reads a {@link dev.shunt.dataflow.Source.FedValues}: a group's key, and then one value that an accumulator keeps. */
 public final class FedValues {
     private final String part;
     private final int keyWidth;

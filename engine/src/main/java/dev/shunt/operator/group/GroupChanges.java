@@ -22,6 +22,7 @@ final class GroupChanges {
     private final GroupColumns columns;
     private final Map<String, Trace> before;
     private final Map<String, Trace> added;
+    private final Map<String, Trace> after;
     private final NewExtremes extremes;
     private final WorkContext work;
     private final List<Part> touched = new ArrayList<>();
@@ -37,6 +38,7 @@ final class GroupChanges {
         this.columns = new GroupColumns(parts, wanted, work);
         this.before = before;
         this.added = added;
+        this.after = after;
         this.extremes = new NewExtremes(parts, columns, added, after, work);
         this.work = work;
         for (String name : added.keySet()) {
@@ -86,7 +88,9 @@ final class GroupChanges {
                         next[column] = Totals.add(old[column], amounts[column], keys.size());
                     }
                 }
-            } else if (!extremes.update(part, keys, next)) {
+            } else if (part.percentile().isPresent()
+                    ? !columns.fetch(part, after, keys, next)
+                    : !extremes.update(part, keys, next)) {
                 return null;
             }
         }

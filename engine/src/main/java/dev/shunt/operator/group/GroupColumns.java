@@ -16,7 +16,7 @@ import java.util.Map;
 /** Gathers the wanted columns of some groups from the traces that hold them. The first accumulator is always among them. */
 final class GroupColumns {
     /** Of one trace, for all the groups of a batch. */
-    private static final long MOST_BYTES = 4 << 20;
+    static final long MOST_BYTES = 4 << 20;
 
     private static final Vector NULLS = Vector.repeating(null);
 
@@ -86,15 +86,24 @@ final class GroupColumns {
     boolean fetchMissing(Map<String, Trace> state, Keys keys, Vector[] into) {
         BitSet missing = missing(into);
         for (int column = missing.nextSetBit(0); column >= 0; column = missing.nextSetBit(column + 1)) {
-            into[column] = parts.kindOfColumn(column).isExtreme() ? NULLS : Totals.ZEROS;
+            into[column] = parts.kindOfColumn(column).keepsValues() ? NULLS : Totals.ZEROS;
         }
         for (Map.Entry<String, Trace> held : state.entrySet()) {
             Part part = parts.named(held.getKey());
-            if (part.hasAny(missing) && !fetch(part, held.getValue(), keys, into)) {
+            if (part.hasAny(missing) && part.name().equals(held.getKey()) && !fetch(part, state, keys, into)) {
                 return false;
             }
         }
         return true;
+    }
+
+    /** The same for one part, which the state has. */
+    boolean fetch(Part part, Map<String, Trace> state, Keys keys, Vector[] into) {
+        if (part.percentile().isEmpty()) {
+            return fetch(part, state.get(part.name()), keys, into);
+        }
+        into[part.columns()[0]] = new Percentiles(part, state, work).of(keys);
+        return into[part.columns()[0]] != null;
     }
 
     /** The same for one trace. A key that it lacks gets totals of 0, or NULL. */
@@ -159,7 +168,7 @@ final class GroupColumns {
                 row[column] = switch (parts.kindOfColumn(column)) {
                     case BIGINT_TOTAL -> CanonicalValues.integerTotals(row[column], size);
                     case NUMERIC_TOTAL -> CanonicalValues.numericTotals(row[column], size);
-                    case MINIMUM, MAXIMUM -> row[column];
+                    case MINIMUM, MAXIMUM, PERCENTILE -> row[column];
                 };
             }
         }

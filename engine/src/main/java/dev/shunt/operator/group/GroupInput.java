@@ -14,7 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.function.BiFunction;
 
-/** For groups: either all the totals that an input feeds, or one MINIMUM or MAXIMUM. */
+/** For groups: either all the totals that an input feeds, or one accumulator that keeps its values. */
 record GroupInput(StoreInput input, PartShape shape, int keyWidth) implements BatchInput {
     static final long[] ONES = ((Vector.Longs) Vector.repeating(1L)).values();
 

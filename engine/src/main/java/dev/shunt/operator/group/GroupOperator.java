@@ -15,7 +15,8 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
-/** Keeps groups. A write only adds to their traces, and reads them just to tell the store's readers the old and the new rows. */
+/** Keeps groups. A write only adds to their traces, and reads them just to tell the store's readers the old and the new rows,
+ * and to move the {@link Anchors} of percentiles. */
 public final class GroupOperator implements StoreOperator {
     private final Store.Groups groups;
     private final GroupParts parts;
@@ -37,12 +38,12 @@ public final class GroupOperator implements StoreOperator {
         List<Integer> totals = Stream.concat(groups.inputs().stream(), Stream.of(input))
                 .filter(other -> other.fill().isPresent() == input.fill().isPresent())
                 .flatMap(other -> other.accumulators().stream())
-                .filter(id -> !parts.isExtreme(id))
+                .filter(id -> !parts.keepsValues(id))
                 .distinct()
                 .sorted()
                 .toList();
         return input.accumulators().stream()
-                .map(id -> parts.isExtreme(id) ? List.of(id) : totals)
+                .map(id -> parts.keepsValues(id) ? List.of(id) : totals)
                 .distinct()
                 .<BatchInput>map(ids -> new GroupInput(input, parts.of(ids).shape(), groups.keyWidth()))
                 .toList();

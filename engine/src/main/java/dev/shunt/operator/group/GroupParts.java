@@ -1,5 +1,6 @@
 package dev.shunt.operator.group;
 
+import dev.shunt.algebra.Percentile;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
 import dev.shunt.batch.RowOrder;
@@ -9,10 +10,11 @@ import dev.shunt.operator.PartShape;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Says which accumulators lie in which of a store's traces. Each MINIMUM and MAXIMUM has its own. Totals that were first fed together
+ * Says which accumulators lie in which of a store's traces. Each that keeps its values has its own. Totals that were first fed together
  * share one, so a total that is added later is a new trace beside the others. No total is in two.
  */
 final class GroupParts {
@@ -20,7 +22,7 @@ final class GroupParts {
      * @param columns for each of its accumulators, the column in the store's rows, or -1 for one that has been dropped
      */
     @SuppressWarnings("ArrayRecordComponent") // Parts are compared by name.
-    record Part(String name, PartShape shape, int[] columns) {
+    record Part(String name, PartShape shape, int[] columns, Optional<Percentile> percentile) {
         boolean isTotals() {
             return shape.rows().totals() > 0;
         }
@@ -66,8 +68,8 @@ final class GroupParts {
         return ids.contains(accumulator);
     }
 
-    boolean isExtreme(int accumulator) {
-        return has(accumulator) && kindOfColumn(columnOf(accumulator)).isExtreme();
+    boolean keepsValues(int accumulator) {
+        return has(accumulator) && kindOfColumn(columnOf(accumulator)).keepsValues();
     }
 
     private int columnOf(int accumulator) {
@@ -78,12 +80,15 @@ final class GroupParts {
         return byName.computeIfAbsent(name, _ -> of(PartShape.accumulatorsIn(name)));
     }
 
-    /** For one MINIMUM or MAXIMUM, or any totals. */
+    /** For one accumulator that keeps its values, or any totals. */
     Part of(List<Integer> accumulators) {
         RowOrder order = keyOrder;
         Combine combine = new Combine.AddTotals(accumulators.size());
-        if (isExtreme(accumulators.getFirst())) {
-            boolean descending = kindOfColumn(columnOf(accumulators.getFirst())) == Accumulator.Kind.MAXIMUM;
+        Optional<Percentile> percentile = Optional.empty();
+        if (keepsValues(accumulators.getFirst())) {
+            Accumulator sole = groups.accumulators().get(ids.indexOf(accumulators.getFirst()));
+            percentile = sole.percentile();
+            boolean descending = percentile.map(Percentile::descending).orElse(sole.kind() == Accumulator.Kind.MAXIMUM);
             order = order.then(new RowOrder.Key(keyWidth(), descending, false)).then(new RowOrder.Exact(keyWidth()));
             combine = new Combine.AddWeights();
         }
@@ -93,6 +98,7 @@ final class GroupParts {
         return new Part(
                 shape.name(),
                 shape,
-                accumulators.stream().mapToInt(this::columnOf).toArray());
+                accumulators.stream().mapToInt(this::columnOf).toArray(),
+                percentile);
     }
 }

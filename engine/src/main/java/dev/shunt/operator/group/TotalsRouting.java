@@ -46,7 +46,14 @@ final class TotalsRouting {
                         () -> Sequence.of(
                                 new TreeSet<>(additions.keySet()),
                                 name -> route(parts.named(name), additions.get(name))),
-                        changes));
+                        () -> Sequence.inTurn(() -> Sequence.of(added.keySet(), this::moveAnchors), changes)));
+    }
+
+    private BatchCursor moveAnchors(String name) {
+        Part part = parts.named(name);
+        return part.percentile().isEmpty()
+                ? BatchCursor.NONE
+                : new AnchorUpdate(part, added.get(name), after, work).open(runs);
     }
 
     /** The additions, by the traces that took them. */

@@ -1,5 +1,6 @@
 package dev.shunt.planner.form;
 
+import dev.shunt.algebra.Percentile;
 import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
@@ -90,7 +91,14 @@ public sealed interface Attribute extends Identity.Bearer {
      * @param route the finer groups, nearest first, from whose own value of it it was added up. This is no part of its
      *     identity
      */
-    record Measure(Kind kind, Term argument, List<Atom.Group> levels, List<Atom.Group> route) implements Attribute {
+    record Measure(
+            Kind kind, Term argument, List<Atom.Group> levels, List<Atom.Group> route, Optional<Percentile> percentile)
+            implements Attribute {
+        /** Any but a percentile. */
+        public Measure(Kind kind, Term argument, List<Atom.Group> levels, List<Atom.Group> route) {
+            this(kind, argument, levels, route, Optional.empty());
+        }
+
         public enum Kind {
             /** The number of rows for which the argument is true. */
             COUNT,
@@ -98,7 +106,9 @@ public sealed interface Attribute extends Identity.Bearer {
             /** A sum as it is stored: 0 when empty, of no certain scale, and of integers perhaps beyond its type. */
             TOTAL,
             MIN,
-            MAX
+            MAX,
+            /** It is never added up from finer groups. */
+            PERCENTILE
         }
 
         public Measure addedUpFrom(Atom.Group finer) {
@@ -121,13 +131,14 @@ public sealed interface Attribute extends Identity.Bearer {
                 case COUNT -> Type.BIGINT;
                 case SUM -> TypeFacts.fitsInt(argument.type()) ? Type.BIGINT : Type.NUMERIC;
                 case TOTAL -> argument.type().kind().integral() ? Type.BIGINT : Type.NUMERIC;
-                case MIN, MAX -> argument.type();
+                case MIN, MAX, PERCENTILE -> argument.type();
             };
         }
 
         @Override
         public Identity id() {
-            Identity id = Identity.of(kind).and(argument.id()).andInOrder(levels);
+            Identity id =
+                    Identity.of(kind).and(argument.id()).andInOrder(levels).and(percentile);
             return kind == Kind.SUM ? id.and(type().kind().name()) : id;
         }
     }

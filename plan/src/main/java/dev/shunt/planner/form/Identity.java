@@ -1,9 +1,11 @@
 package dev.shunt.planner.form;
 
+import dev.shunt.algebra.Percentile;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
@@ -62,6 +64,15 @@ public record Identity(long high, long low, long shape, long fringe, long outlin
 
     public Identity and(Identity part) {
         return mixIn(part.high, part.low, part.shape, part.fringe, part.outline);
+    }
+
+    /** The same if there is none. */
+    public Identity and(Optional<Percentile> percentile) {
+        return percentile
+                .map(it -> and(Double.doubleToLongBits(it.fraction()))
+                        .and(it.continuous() ? 1 : 0)
+                        .and(it.descending() ? 1 : 0))
+                .orElse(this);
     }
 
     public Identity andInOrder(List<? extends Bearer> parts) {

@@ -30,7 +30,7 @@ public final class TotalLimits {
         return switch (measure.kind()) {
             case COUNT -> OptionalInt.of(COUNT_DIGITS);
             case SUM -> measure.type().equals(Type.BIGINT) ? OptionalInt.of(INT_SUM_DIGITS) : OptionalInt.empty();
-            case TOTAL, MIN, MAX -> OptionalInt.empty();
+            case TOTAL, MIN, MAX, PERCENTILE -> OptionalInt.empty();
         };
     }
 

@@ -169,6 +169,7 @@ public final class GroupDesign implements Design {
             case TOTAL -> total(measure.argument(), measure);
             case MIN -> held(Kind.MINIMUM, measure.argument(), measure);
             case MAX -> held(Kind.MAXIMUM, measure.argument(), measure);
+            case PERCENTILE -> held(Kind.PERCENTILE, measure.argument(), measure);
         };
     }
 
@@ -214,12 +215,12 @@ public final class GroupDesign implements Design {
     }
 
     private Term held(Kind kind, Term argument, Measure measure) {
-        return held(new Cell(kind, argument, measure.levels(), measure.route()));
+        return held(new Cell(kind, argument, measure.levels(), measure.route(), measure.percentile()));
     }
 
     private Term held(Cell asked) {
         Cell cell = firstStage
-                .filter(_ -> asked.isOfTheRows())
+                .filter(_ -> asked.allowsTwoStages())
                 .map(buckets -> new Cell(asked.kind(), asked.argument(), List.of(), List.of(buckets)))
                 .orElse(asked);
         Integer position = positions.get(cell.id());
@@ -239,7 +240,7 @@ public final class GroupDesign implements Design {
         return switch (cell.kind()) {
             case BIGINT_TOTAL -> Type.BIGINT;
             case NUMERIC_TOTAL -> Type.NUMERIC;
-            case MINIMUM, MAXIMUM -> cell.argument().type();
+            case MINIMUM, MAXIMUM, PERCENTILE -> cell.argument().type();
         };
     }
 

@@ -41,7 +41,7 @@ final class TwoStageGroups {
         group = design.group();
         extremes = design.columns().stream()
                 .map(GroupDesign.Column::cell)
-                .filter(cell -> !cell.isTotal() && cell.isOfTheRows())
+                .filter(cell -> !cell.isTotal() && cell.allowsTwoStages())
                 .toList();
         ofSameRows = precedent.groupsOf(group.input());
         ofSameView = precedent.groupsServing(design.view());

@@ -4,6 +4,7 @@ import static dev.shunt.value.Gregorian.MICROS_PER_HOUR;
 import static dev.shunt.value.Gregorian.MICROS_PER_MINUTE;
 
 import dev.shunt.algebra.AggregateCall;
+import dev.shunt.algebra.Percentile;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Attribute.Measure.Kind;
 import dev.shunt.planner.form.Canonical;
@@ -27,10 +28,18 @@ import java.util.stream.Stream;
 
 /** Writes each SQL aggregate as a formula over counts, sums and extremes. */
 final class Aggregation {
-    /** The argument is NULL for the rows that FILTER leaves out. */
-    record Call(AggregateCall.Kind kind, Term argument, boolean distinct, Type type) {
+    /**
+     * The argument is NULL for the rows that FILTER leaves out.
+     *
+     * @param percentile if present, it is wanted in place of the kind, which is MAX: of one row, the two are the same
+     */
+    record Call(AggregateCall.Kind kind, Term argument, boolean distinct, Type type, Optional<Percentile> percentile) {
+        Call(AggregateCall.Kind kind, Term argument, boolean distinct, Type type) {
+            this(kind, argument, distinct, type, Optional.empty());
+        }
+
         Call over(Term other) {
-            return new Call(kind, other, distinct, type);
+            return new Call(kind, other, distinct, type, percentile);
         }
     }
 
@@ -104,7 +113,9 @@ final class Aggregation {
             NormalGrouping.Values values = call.distinct() && countsRepeats
                     ? grouping.distinct(call.argument())
                     : new NormalGrouping.Values(call.argument(), grouping::measure);
-            columns.add(formula(call, values.value(), values.measurer()));
+            columns.add(call.percentile()
+                    .map(wanted -> grouping.percentile(wanted, call.argument()))
+                    .orElseGet(() -> formula(call, values.value(), values.measurer())));
         }
         return new NormalRelation(Rows.of(grouping.group()), columns);
     }
@@ -138,8 +149,7 @@ final class Aggregation {
                 canonical.rows(),
                 canonical.restate(keys),
                 calls.stream()
-                        .map(call ->
-                                new Call(call.kind(), canonical.restate(call.argument()), call.distinct(), call.type()))
+                        .map(call -> call.over(canonical.restate(call.argument())))
                         .toList());
         Term condition = Derivation.derive(
                         Terms.and(lifted),
@@ -154,7 +164,7 @@ final class Aggregation {
         return switch (kind) {
             case COUNT -> Terms.call(Function.CASE, Type.BIGINT, argument, Terms.ONE, Terms.ZERO);
             case TOTAL -> Terms.call(Function.COALESCE, Type.NUMERIC, argument, number(0));
-            case SUM, MIN, MAX -> argument;
+            case SUM, MIN, MAX, PERCENTILE -> argument;
         };
     }
 

@@ -57,15 +57,16 @@ final class EarlyRollUp {
 
     private static boolean addsUp(Aggregation.Call call, Instance groups) {
         return !call.distinct()
+                && call.percentile().isEmpty()
                 && NormalGrouping.uncast(call.argument()) instanceof Term.Leaf leaf
                 && leaf.instance().equals(groups)
                 && leaf.attribute() instanceof Measure measure
-                && call.kind()
-                        == switch (measure.kind()) {
-                            case COUNT, SUM, TOTAL -> AggregateCall.Kind.SUM;
-                            case MIN -> AggregateCall.Kind.MIN;
-                            case MAX -> AggregateCall.Kind.MAX;
-                        };
+                && switch (measure.kind()) {
+                    case COUNT, SUM, TOTAL -> call.kind() == AggregateCall.Kind.SUM;
+                    case MIN -> call.kind() == AggregateCall.Kind.MIN;
+                    case MAX -> call.kind() == AggregateCall.Kind.MAX;
+                    case PERCENTILE -> false;
+                };
     }
 
     private Optional<NormalRelation> rolledUp() {

@@ -1,5 +1,6 @@
 package dev.shunt.planner.normalize;
 
+import dev.shunt.algebra.Percentile;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Atom.Group;
@@ -152,6 +153,12 @@ final class NormalGrouping {
                 .orElseGet(() -> leaf(kind, argument, group.finer().stream().toList()));
     }
 
+    Term percentile(Percentile wanted, Term argument) {
+        return Instance.of(group)
+                .leaf(new Measure(
+                        Kind.PERCENTILE, argument, group.finer().stream().toList(), List.of(), Optional.of(wanted)));
+    }
+
     /** COUNT(x) is COUNT(*) where the filter lets no NULL through. */
     private boolean isNullTestThatAllPass(Term filter) {
         return filter instanceof Term.Call negation
@@ -224,7 +231,7 @@ final class NormalGrouping {
                 Optional.of(Terms.when(
                         Aggregation.positive(addedUp(inner, test)),
                         addedUp(inner, Terms.and(List.of(test, inner.argument())))));
-            case TOTAL, MIN, MAX -> Optional.empty();
+            case TOTAL, MIN, MAX, PERCENTILE -> Optional.empty();
         };
     }
 

@@ -120,7 +120,9 @@ final class Risks {
                                 ? measure.argument().equals(Terms.TRUE)
                                         && leaf.instance().atom() instanceof Atom.Group group
                                         && !group.global()
-                                : measure.kind() != Measure.Kind.TOTAL && isPositive(measure.argument());
+                                : measure.kind() != Measure.Kind.TOTAL
+                                        && measure.kind() != Measure.Kind.PERCENTILE
+                                        && isPositive(measure.argument());
                 };
     }
 
@@ -138,7 +140,7 @@ final class Risks {
             case Measure measure ->
                 switch (measure.kind()) {
                     case COUNT, SUM, TOTAL -> TotalLimits.digits(measure);
-                    case MIN, MAX -> digits(measure.argument());
+                    case MIN, MAX, PERCENTILE -> digits(measure.argument());
                 };
         };
     }

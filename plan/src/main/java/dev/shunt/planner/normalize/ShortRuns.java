@@ -85,7 +85,8 @@ final class ShortRuns {
     /** What the layer computes for an aggregate, if it gains by that. A window's result has no known scale, which the sums of a NUMERIC need. */
     private static Optional<Atom.Ranked.Call> overRun(Aggregation.Call call) {
         Term value = call.argument();
-        if (Terms.leaves(value).isEmpty()
+        if (call.percentile().isPresent()
+                || Terms.leaves(value).isEmpty()
                 || !TermLogic.equalMeansSame(value)
                 || value.type().kind() == Type.Kind.NUMERIC) {
             return Optional.empty();

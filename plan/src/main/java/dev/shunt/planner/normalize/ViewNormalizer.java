@@ -5,6 +5,7 @@ import static dev.shunt.value.Lists.concatenate;
 import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.algebra.Percentile;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.ViewDefinition;
@@ -23,6 +24,7 @@ import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -32,6 +34,9 @@ import java.util.stream.IntStream;
 
 /** Walks one view's query from the bottom up. */
 final class ViewNormalizer {
+    /** From this feature level on, groups can keep percentiles. */
+    private static final int SEEKING_LEVEL = 6;
+
     private final ViewDefinition view;
     private final Map<String, NormalRelation> readable;
     private final SharedGroups sharedGroups;
@@ -41,6 +46,12 @@ final class ViewNormalizer {
 
     /** Whether windows that read each other can share a store. */
     private final boolean stacks;
+
+    /** Whether it may choose the stores in which a write does not read its whole group. */
+    private final boolean seeks;
+
+    /** By object, the aggregations that stand for others with these {@link OrderStatistics#percentiles}. */
+    private final IdentityHashMap<Relation.Aggregate, Map<Integer, Percentile>> percentiles = new IdentityHashMap<>();
 
     /** Whether it takes care not to fail on rows that nothing uses. */
     private final List<Hazard> hazards = new ArrayList<>();
@@ -57,6 +68,7 @@ final class ViewNormalizer {
             int featureLevel) {
         this.literal = literal;
         this.stacks = !literal && featureLevel >= WindowStack.FEATURE_LEVEL;
+        this.seeks = !literal && featureLevel >= SEEKING_LEVEL;
         this.view = view;
         this.readable = readable;
         this.sharedGroups = sharedGroups;
@@ -241,9 +253,14 @@ final class ViewNormalizer {
 
     /** As it is written, unless nothing like that is stored and the groups of one side of its join are. */
     private Draft aggregate(Relation.Aggregate aggregate) {
+        Optional<OrderStatistics> statistics = seeks ? OrderStatistics.of(aggregate) : Optional.empty();
+        if (statistics.isPresent()) {
+            percentiles.put(statistics.get().rest(), statistics.get().percentiles());
+            return draft(statistics.get().withModes());
+        }
         int before = hazards.size();
         Draft written = grouped(aggregate);
-        if (literal || sharedGroups.readsStoredGroups(written.block())) {
+        if (literal || percentiles.containsKey(aggregate) || sharedGroups.readsStoredGroups(written.block())) {
             return written;
         }
         int asWritten = hazards.size();
@@ -277,7 +294,12 @@ final class ViewNormalizer {
                 note(input.block().rows(), argument);
             }
             calls.add(new Aggregation.Call(
-                    call.kind(), withinLimit(input.block().rows(), argument), call.distinct(), call.type()));
+                    call.kind(),
+                    withinLimit(input.block().rows(), argument),
+                    call.distinct(),
+                    call.type(),
+                    Optional.ofNullable(
+                            percentiles.getOrDefault(aggregate, Map.of()).get(calls.size()))));
         }
         int width = keys.size() + calls.size();
         calls.addAll(Aggregation.sumsThatCanOverflow(calls));

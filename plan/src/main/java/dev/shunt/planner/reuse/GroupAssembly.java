@@ -57,7 +57,7 @@ final class GroupAssembly {
             // An extreme that is fed from the rows themselves can stay so, though finer groups could now feed it.
             OptionalInt column = sameState.isPresent() ? sameState : label.find(cell.id());
             if (column.isPresent()) {
-                placed[i] = new Accumulator(column.getAsInt() - keyWidth, cell.kind());
+                placed[i] = cell.accumulator(column.getAsInt() - keyWidth);
             }
             if (sameState.isPresent()) {
                 reuse.keep(new Part(store.id(), placed[i].id()), edges.get(i));
@@ -164,7 +164,7 @@ final class GroupAssembly {
                 .filter(_ ->
                         reuse.mayUse(Shortcut.ROLL_UP) && wanted.rolledUp(i).isEmpty());
         if (during.isPresent()) {
-            place(i, new Accumulator(reuse.nextNumber(), columns.get(i).cell().kind()));
+            place(i, columns.get(i).cell().accumulator(reuse.nextNumber()));
             var part = new Part(store, placed[i].id());
             reuse.add(new BuildStep(part, Method.PATCHED_ROLL_UP, design.view(), during.get()), edges.get(i));
         }
@@ -187,7 +187,7 @@ final class GroupAssembly {
 
     private void add(StoreId store, int i, Method method, boolean mayRollUp) {
         GroupDesign.Column column = columns.get(i);
-        place(i, new Accumulator(reuse.nextNumber(), column.cell().kind()));
+        place(i, column.cell().accumulator(reuse.nextNumber()));
         Optional<List<Edge>> rolledUp =
                 mayRollUp ? wanted.rolledUp(i).filter(finer -> !reuse.comesAfter(finer, store)) : Optional.empty();
         List<Edge> during =

@@ -115,8 +115,7 @@ record Predecessor(Store.Derived store, Label label) {
 
     /** Whether the live accumulator has the cell's formula. */
     boolean holds(Accumulator accumulator, Cell cell) {
-        return accumulator.kind() == cell.kind()
-                && resembles(store.keyColumns().size() + accumulator.id(), cell.stateId());
+        return cell.suits(accumulator) && resembles(store.keyColumns().size() + accumulator.id(), cell.stateId());
     }
 
     private boolean resembles(int column, Identity content) {

@@ -26,7 +26,7 @@ record WantedGroups(GroupDesign design, List<List<Edge>> edges, ReuseState reuse
     }
 
     Proof<Match> match(Store.Groups store, Accumulator accumulator, int column) {
-        if (accumulator.kind() != cell(column).kind()) {
+        if (!cell(column).suits(accumulator)) {
             return new Proof.Unproven<>("an aggregate is of another kind");
         }
         List<Edge> before = reuse.circuit().edgesInto(new Part(store.id(), accumulator.id()));

@@ -1,13 +1,11 @@
 package dev.shunt.algebra.window;
 
+import dev.shunt.algebra.Percentile;
 import dev.shunt.algebra.WindowCall;
-import dev.shunt.expression.builtin.Intervals;
 import dev.shunt.expression.builtin.SqlArrays;
 import dev.shunt.value.ArrayValue;
-import dev.shunt.value.Interval;
 import dev.shunt.value.Lists;
 import dev.shunt.value.LongValues;
-import dev.shunt.value.SqlException;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.Values;
 import java.math.BigDecimal;
@@ -103,9 +101,7 @@ public final class Folds {
                                 || Values.compare(values.get(row - 1), values.get(row)) != 0)
                         .mapToObj(row -> (ArrayValue) values.get(row))
                         .flatMap(array -> array.elements().stream()));
-            case PERCENTILE_DISC ->
-                values.get(Math.max(1, (int) Math.ceil((Double) call.parameter() * values.size())) - 1);
-            case PERCENTILE_CONT -> interpolate(values, (Double) call.parameter() * (values.size() - 1));
+            case PERCENTILE_DISC, PERCENTILE_CONT -> percentile(Percentile.of(call, false), values);
             case MODE -> commonest(values);
             case SUM, MIN, MAX, FIRST, LAST, CONCATENATE, REPEATS ->
                 throw new IllegalArgumentException(call.kind() + " is combined row by row");
@@ -117,23 +113,9 @@ public final class Folds {
         return new ArrayValue(Lists.concatenate(((ArrayValue) earlier).elements(), ((ArrayValue) later).elements()));
     }
 
-    private static Object interpolate(List<Object> values, double place) {
-        Object low = values.get((int) place);
-        double share = place % 1;
-        if (share == 0) {
-            return low;
-        }
-        Object high = values.get((int) place + 1);
-        if (low instanceof Double first) {
-            return first + share * ((Double) high - first);
-        }
-        try {
-            return Intervals.add(
-                    Intervals.multiply(Intervals.subtract((Interval) high, (Interval) low), share), (Interval) low);
-        } catch (SqlException tooFarApart) {
-            return Intervals.add(
-                    Intervals.multiply((Interval) high, share), Intervals.multiply((Interval) low, 1 - share));
-        }
+    private static Object percentile(Percentile wanted, List<Object> values) {
+        int count = values.size();
+        return wanted.between(values.get((int) wanted.first(count)), values.get((int) wanted.last(count)), count);
     }
 
     /** Of values that are equally common, the first. */
