@@ -196,8 +196,9 @@ final class ExpectedContents {
     }
 
     private static boolean isOneRow(Frame frame) {
-        return frame.unit() == Frame.Unit.ROWS
+        return frame.unit() != Frame.Unit.RANGE
                 && frame.start().isBounded()
+                && (frame.unit() == Frame.Unit.ROWS || frame.start().side() != Frame.Side.CURRENT)
                 && frame.start().equals(frame.end());
     }
 

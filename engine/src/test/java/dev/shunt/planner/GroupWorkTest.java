@@ -36,6 +36,20 @@ class GroupWorkTest {
                 SELECT g, percentile_cont(0.1) WITHIN GROUP (ORDER BY v) + percentile_disc(0.9) WITHIN GROUP (ORDER BY id) AS x FROM t GROUP BY g
                 SELECT g, mode() WITHIN GROUP (ORDER BY v) AS x FROM t GROUP BY g
                 SELECT DISTINCT ON (g) g, v AS x FROM t ORDER BY g, at DESC
+                SELECT t.id + u.id AS x FROM t JOIN u ON u.g = t.g AND t.at BETWEEN u.since AND u.until
+                SELECT t.id + u.id AS x FROM t LEFT JOIN u ON u.g = t.g AND u.since <= t.at AND (u.until IS NULL OR t.at < u.until)
+                SELECT t.id + u.id AS x FROM u LEFT JOIN t ON t.at >= u.since AND t.at < u.since + INTERVAL '10 minutes'
+                SELECT t.id + u.id AS x FROM t JOIN u ON u.g = t.g AND t.at BETWEEN u.since - INTERVAL '5 minutes' AND u.since + INTERVAL '5 minutes'
+                SELECT t.id + u.id AS x FROM t FULL JOIN u ON u.g = t.g AND t.at >= u.since AND t.at < u.until
+                SELECT a.id + b.id AS x FROM u a JOIN u b ON a.g = b.g AND a.since <= b.until AND b.since <= a.until
+                SELECT id AS x FROM t WHERE NOT EXISTS (SELECT FROM u WHERE u.g = t.g AND t.at BETWEEN u.since AND u.until)
+                SELECT id AS x FROM u WHERE EXISTS (SELECT FROM t WHERE u.g = t.g AND t.at BETWEEN u.since AND u.until)
+                SELECT x FROM t LEFT JOIN LATERAL (SELECT u.id AS x FROM u WHERE u.g = t.g AND u.since <= t.at ORDER BY u.since DESC LIMIT 1) l ON true
+                SELECT (SELECT u.id FROM u WHERE u.g = t.g AND u.since > t.at ORDER BY u.since LIMIT 1) AS x FROM t
+                SELECT (SELECT max(u.since) FROM u WHERE u.g = t.g AND u.since <= t.at) AS x FROM t
+                SELECT u.id AS x FROM t JOIN u ON u.g = t.g AND u.since = (SELECT max(since) FROM u o WHERE o.g = t.g AND o.since <= t.at)
+                SELECT DISTINCT ON (t.id) u.id AS x FROM t LEFT JOIN u ON u.g = t.g AND u.since <= t.at ORDER BY t.id, u.since DESC
+                SELECT x FROM (SELECT u.id AS x, row_number() OVER (PARTITION BY t.id ORDER BY u.since DESC) AS n FROM t, u WHERE u.g = t.g AND u.since <= t.at) l WHERE n <= 2
                 """.lines();
     }
 

@@ -2,18 +2,11 @@ package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.algebra.SourceFile;
-import dev.shunt.codec.Feature;
 import dev.shunt.dataflow.Store;
-import dev.shunt.testing.Postgres;
-import dev.shunt.testing.RandomSizes;
-import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.concurrent.atomic.AtomicInteger;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -21,7 +14,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Percentiles and modes stay equal to PostgreSQL's through writes, edits and failovers, in groups on both sides of having an anchor. */
 class RandomStatisticsTest {
-    private static final int SEEDS = Integer.getInteger("shunt.fuzz.statistics", 12);
     private static final int VIEWS = 4;
     private static final String TABLE =
             "CREATE TABLE t (id INT PRIMARY KEY, p BOOLEAN, a INT, n NUMERIC(9, 2), s TEXT, ts TIMESTAMP, d DATE, f DOUBLE PRECISION);";
@@ -50,8 +42,7 @@ class RandomStatisticsTest {
     private Random random;
 
     static IntStream seeds() {
-        int first = Integer.getInteger("shunt.fuzz.first", 0);
-        return IntStream.range(first, first + SEEDS);
+        return EditedUnderWrites.seeds("shunt.fuzz.statistics", 12);
     }
 
     @ParameterizedTest
@@ -59,54 +50,15 @@ class RandomStatisticsTest {
     void staysEqualToPostgres(int seed) throws SQLException {
         random = new Random(seed);
         var views = new ArrayList<>(Stream.generate(this::view).limit(VIEWS).toList());
-        try (Connection postgres = Postgres.shared().freshDatabase()) {
-            Postgres.execute(postgres, TABLE);
-            // Some begin in the middle of an upgrade, when a percentile is still a window.
-            boolean upgrades = seed % 6 == 5;
-            var level = new AtomicInteger(upgrades ? 5 : 6);
-            try (var rig = new PlannerRig(postgres, List.of(new SourceFile("t.sql", TABLE)), new Planner(level::get))) {
-                if (seed % 4 > 0) {
-                    rig.sized(RandomSizes.of(seed));
-                }
-                if (seed % 3 == 0) {
-                    rig.failOverBetweenRanges();
-                }
-                var writes = new RandomWrites(400);
-                rig.epoch(writes.next(rig.live().catalog(), 200), 0);
-                for (int version = 0; version < 4; version++) {
-                    String sql = IntStream.range(0, VIEWS)
-                            .mapToObj(i -> "CREATE MATERIALIZED VIEW v%d AS %s;\n"
-                                    .formatted(i, views.get(i).sql()))
-                            .collect(Collectors.joining());
-                    Plan plan = rig.begin(List.of(new SourceFile("t.sql", TABLE + sql)), PlannerRig.USUAL);
-                    rig.epoch(write(writes, rig), 7);
-                    rig.epoch(write(writes, rig), 60);
-                    rig.fill();
-                    rig.swap(plan);
-                    assertThat(Feature.newerThan(level.getAndSet(6), plan.next()))
-                            .isEmpty();
-                    assertThat(plan.next().dataflow().stores())
-                            .as(sql)
-                            .noneMatch(store -> !upgrades
-                                    && store instanceof Store.Ranking ranking
-                                    && ranking.window().isPresent());
-                    for (int step = 0; step < 7; step++) {
-                        rig.epoch(write(writes, rig), 0);
-                        rig.verify("at step " + step + " of\n" + sql);
-                    }
-                    views.replaceAll(this::edited);
-                }
-            }
-        }
-    }
-
-    private List<PlannerRig.Write> write(RandomWrites writes, PlannerRig rig) {
-        int from = random.nextInt(400);
-        return random.nextInt(4) == 0
-                ? List.of(new PlannerRig.Write(
-                        "t",
-                        "DELETE FROM t WHERE id BETWEEN %d AND %d".formatted(from - 100, from + random.nextInt(200))))
-                : writes.next(rig.live().catalog(), pick(List.of(1, 1, 3, 10, 300)));
+        new EditedUnderWrites(seed, TABLE, 400)
+                .run(
+                        () -> {
+                            views.replaceAll(this::edited);
+                            return views.stream().map(View::sql).toList();
+                        },
+                        next -> assertThat(next.stores())
+                                .noneMatch(store -> store instanceof Store.Ranking ranking
+                                        && ranking.window().isPresent()));
     }
 
     private View view() {

@@ -184,6 +184,7 @@ final class Planning {
                         Optional.ofNullable(base.tables().get(ClockTables.TICKS))
                                 .map(ticks -> ticks.store().id()),
                         !precautions.onlyIndexes(),
+                        precautions.asWritten().isEmpty(),
                         featureLevel));
         while (true) {
             Map<String, Reading> readings = design(blueprint, state, reach, reached);

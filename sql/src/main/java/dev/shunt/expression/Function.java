@@ -426,6 +426,20 @@ public enum Function {
             .takesNulls()),
     /** Fails, for the name of a setting that was not found. It stands beside the settings, so no shard computes it. */
     UNKNOWN_SETTING(unnamed().takes("text -> text").by(o -> o.unary(SpecialForms::unknownSetting))),
+    /** See {@link Spans}. */
+    @Since(6)
+    SPAN(unnamed()
+            .typedBy(Spans::typed)
+            .by(o -> o.withNulls(Spans::evaluate))
+            .takesNulls()
+            .neverFails()
+            .inBatches(Spans::kernel)),
+    @Since(6)
+    SPANS_MEET(unnamed()
+            .takes("bigint, bigint -> boolean")
+            .by(o -> o.<Long, Long>binary(Spans::meet))
+            .neverFails()
+            .inBatches(Spans::meetKernel)),
     /** See {@link Home}. The key's columns follow the argument that is listed here. */
     HOME(unnamed()
             .takes("int -> int")

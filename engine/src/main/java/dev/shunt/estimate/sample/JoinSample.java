@@ -5,11 +5,13 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.operator.join.SpanColumns;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import java.util.function.ToDoubleFunction;
@@ -78,14 +80,21 @@ public record JoinSample(
         double missed = counted.applyAsDouble(shown) - shown;
         Sample unseen =
                 missed < 1 ? Sample.EMPTY : anyPairs(left, right).where(ofSides).resized(missed);
+        Sample all = unseen.rows().isEmpty() ? seen : seen.plus(unseen);
+        double unseenShare = unseen.size() / Math.max(1, pairs + unseen.size());
+        Optional<SpanColumns> spans = SpanColumns.of(join, leftStore.store, rightStore.store);
+        if (spans.isEmpty() || all.rows().isEmpty()) {
+            return of(join, left, right, all, partners, evenPart, unseenShare);
+        }
+        var range = new RangeSample(join, spans.get(), left.columns, right.columns, all);
         return of(
-                join,
+                range.join(),
                 left,
                 right,
-                unseen.rows().isEmpty() ? seen : seen.plus(unseen),
-                partners,
+                range.tried(),
+                Math.max(1, partners * range.tried().size() / all.size()),
                 evenPart,
-                unseen.size() / Math.max(1, pairs + unseen.size()));
+                unseenShare);
     }
 
     /** One side, with the part of the join's condition that reads it alone put into its filter. */

@@ -55,11 +55,12 @@ final class ChangedSide {
         }
         if (join.givesPairs()) {
 
-            stages.then(() -> partners.all().flatMap(this::meet));
+            stages.then(() ->
+                    held.partnersIn(partners, _ -> true, UntouchedRows.NO_LIMIT).flatMap(this::meet));
         } else if (isLeft) {
             stages.then(() -> held.search(partners));
         } else {
-            stages.then(() -> partners.of(key -> turns == null || turns[key] != 0, UntouchedRows.NO_LIMIT)
+            stages.then(() -> held.partnersIn(partners, key -> turns == null || turns[key] != 0, UntouchedRows.NO_LIMIT)
                     .flatMap(this::turned));
         }
         if (join.showsAlone(own.side)) {
@@ -90,7 +91,7 @@ final class ChangedSide {
         if (otherKeys != null && own.side == join.left) {
             found.accept(held.bySign().countPairs(otherChanges()));
         }
-        return partners.of(key -> held.sizeOf(key) >= MANY_CHANGES, UntouchedRows.NO_LIMIT)
+        return held.partnersIn(partners, key -> held.sizeOf(key) >= MANY_CHANGES, UntouchedRows.NO_LIMIT)
                 .flatMap(untouched -> {
                     found.accept(held.countPairs(untouched));
                     return BatchCursor.NONE;

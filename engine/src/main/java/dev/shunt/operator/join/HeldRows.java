@@ -5,8 +5,10 @@ import dev.shunt.batch.Keys;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
+import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.Arrays;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Rows of one side that lie in memory, grouped by key, while rows of the other side pass by. It notes which have had a match. */
 final class HeldRows {
@@ -23,6 +25,9 @@ final class HeldRows {
     private final WorkContext work;
     private final int groups;
 
+    /** For each row. Null unless it is a join on a range. */
+    private final long[] spans;
+
     /** Group {@code g} has the rows that {@link #order} names from {@code starts[g]} up to {@code starts[g + 1]}. */
     private final int[] starts;
 
@@ -30,6 +35,8 @@ final class HeldRows {
 
     /** Once a search has begun: where the rows of each group that may still lack a match end. */
     private int[] ends;
+
+    private boolean searches;
 
     /** The rows are in the order of the keys, which were made from them. */
     HeldRows(JoinOperator join, JoinSide side, WeightedBatch rows, Keys keys, WorkContext work) {
@@ -40,7 +47,27 @@ final class HeldRows {
         matched = new boolean[rows.size()];
         groups = keys.size();
         starts = keys.firstRows();
-        order = Vectors.ascending(rows.size());
+        spans = join.spansOf(side, rows);
+        order = spans == null ? Vectors.ascending(rows.size()) : bySpan();
+    }
+
+    /** A store gives them so, but its changes need be in order only by the join's key. */
+    private int[] bySpan() {
+        int[] sorted = Vectors.newAscending(rows.size());
+        for (int group = 0; group < groups; group++) {
+            int row = starts[group] + 1;
+            while (row < starts[group + 1] && spans[row - 1] <= spans[row]) {
+                row++;
+            }
+            if (row < starts[group + 1]) {
+                IntArrays.mergeSort(
+                        sorted,
+                        starts[group],
+                        starts[group + 1],
+                        (one, other) -> Long.compare(spans[one], spans[other]));
+            }
+        }
+        return sorted;
     }
 
     private HeldRows(HeldRows same, int[] starts, int[] order) {
@@ -49,6 +76,7 @@ final class HeldRows {
         rows = same.rows;
         work = same.work;
         matched = same.matched;
+        spans = same.spans;
         groups = starts.length - 1;
         this.starts = starts;
         this.order = order;
@@ -60,7 +88,8 @@ final class HeldRows {
         var newOrder = new int[rows.size()];
         int count = 0;
         for (int group = 0; group < 2 * groups; group++) {
-            for (int row = starts[group / 2]; row < starts[group / 2 + 1]; row++) {
+            for (int place = starts[group / 2]; place < starts[group / 2 + 1]; place++) {
+                int row = order[place];
                 if (rows.weights()[row] > 0 == (group % 2 == 1)) {
                     newOrder[count++] = row;
                 }
@@ -74,7 +103,28 @@ final class HeldRows {
         return starts[group + 1] - starts[group];
     }
 
+    /** The partners that these rows can meet, which in a join on a range are not all those of their keys. */
+    UntouchedRows.Probe partnersIn(UntouchedRows partners, IntPredicate keys, int limit) {
+        return partners.of(keys, limit, spans == null ? null : this::stretchesOf);
+    }
+
+    /** A search needs no more partners for a row that has a match. */
+    private SpanStretches stretchesOf(int group) {
+        return new SpanStretches(IntStream.range(starts[group], starts[group + 1])
+                .map(place -> order[place])
+                .filter(row -> spans[row] != SpanColumns.NONE && !(searches && matched[row]))
+                .mapToLong(row -> spans[row])
+                .toArray());
+    }
+
+    private SpanPairs spanPairs(KeyedRows partners) {
+        return new SpanPairs(spans, starts, order, partners, join.spansOf(join.otherThan(side), partners.rows()));
+    }
+
     long countPairs(KeyedRows partners) {
+        if (spans != null) {
+            return spanPairs(partners).count();
+        }
         long pairs = 0;
         for (int row = 0; row < partners.size(); row++) {
             int group = partners.keys()[row];
@@ -90,6 +140,9 @@ final class HeldRows {
 
     /** Only notes the matches, and tries no row again once it has one. Its cursor gives no rows, and no pairs may be made after it. */
     BatchCursor matchWith(KeyedRows partners) {
+        if (spans != null) {
+            return matchBySpans(spanPairs(partners), partners);
+        }
         if (ends == null) {
             ends = Arrays.copyOfRange(starts, 1, groups + 1);
             order = Arrays.copyOf(order, rows.size());
@@ -106,13 +159,40 @@ final class HeldRows {
         return BatchCursor.NONE;
     }
 
+    private BatchCursor matchBySpans(SpanPairs pairs, KeyedRows partners) {
+        var own = new int
+                [(int) Math.min(
+                        (long) rows.size() * partners.size(), work.sizes().batchRows())];
+        var theirs = new int[own.length];
+        return () -> {
+            int listed = pairs.list(own, theirs);
+            int count = 0;
+            for (int pair = 0; pair < listed; pair++) {
+                own[count] = own[pair];
+                theirs[count] = theirs[pair];
+                count += matched[own[pair]] ? 0 : 1;
+            }
+            work.countSteps(listed - count);
+            noteMatches(partners, own, theirs, count);
+            return listed == 0 ? null : WeightedBatch.EMPTY;
+        };
+    }
+
+    private void noteMatches(KeyedRows partners, int[] own, int[] theirs, int count) {
+        int kept = join.keepMatches(side, rows, own, partners.rows(), theirs, count, work);
+        for (int pair = 0; pair < kept; pair++) {
+            matched[own[pair]] = true;
+        }
+    }
+
     /** Like {@link #matchWith} for stored partners, of which it reads only a few more than it takes to find each row a match. */
     BatchCursor search(UntouchedRows partners) {
+        searches = true;
         return search(partners, this::lacksMatch, FIRST_SEARCHED);
     }
 
     private BatchCursor search(UntouchedRows partners, IntPredicate keys, int limit) {
-        UntouchedRows.Probe probe = partners.of(keys, limit);
+        UntouchedRows.Probe probe = partnersIn(partners, keys, limit);
         if (probe.asksForNothing()) {
             return BatchCursor.NONE;
         }
@@ -145,6 +225,7 @@ final class HeldRows {
 
     private final class Pairs implements BatchCursor {
         private final KeyedRows partners;
+        private final SpanPairs bySpans;
         private long left;
         private int partner;
 
@@ -153,6 +234,7 @@ final class HeldRows {
 
         Pairs(KeyedRows partners) {
             this.partners = partners;
+            bySpans = spans == null ? null : spanPairs(partners);
             left = countPairs(partners);
             work.foreseeSteps(left);
         }
@@ -164,7 +246,7 @@ final class HeldRows {
             }
             var own = new int[(int) Math.min(left, work.sizes().batchRows())];
             var theirs = new int[own.length];
-            int count = list(own, theirs);
+            int count = bySpans == null ? list(own, theirs) : bySpans.list(own, theirs);
             left -= count;
             count = join.keepMatches(side, rows, own, partners.rows(), theirs, count, work);
             var weights = new long[count];
@@ -247,10 +329,7 @@ final class HeldRows {
                     met++;
                 }
             }
-            count = join.keepMatches(side, rows, own, partners.rows(), theirs, count, work);
-            for (int pair = 0; pair < count; pair++) {
-                matched[own[pair]] = true;
-            }
+            noteMatches(partners, own, theirs, count);
             return WeightedBatch.EMPTY;
         }
     }

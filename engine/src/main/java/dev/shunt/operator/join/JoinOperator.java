@@ -18,6 +18,7 @@ import dev.shunt.work.WorkContext;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -34,6 +35,7 @@ public final class JoinOperator implements SourceOperator {
     private final int width;
     private final int[] wanted;
     private final BatchFilter condition;
+    private final Optional<SpanColumns> spans;
 
     public JoinOperator(Source.Joined source, Function<StoreId, Store> stores) {
         this(source, LookupOperator.shapesOf(source, stores), _ -> true);
@@ -52,6 +54,7 @@ public final class JoinOperator implements SourceOperator {
         Arrays.stream(wanted).forEach(needed::set);
         left = sideOf(source.left(), needed.get(0, leftWidth));
         right = sideOf(source.right(), needed.get(leftWidth, both));
+        spans = SpanColumns.of(source, stores.get(left.store), stores.get(right.store));
     }
 
     private JoinSide sideOf(Source.Side side, BitSet needed) {
@@ -88,6 +91,17 @@ public final class JoinOperator implements SourceOperator {
 
     boolean hasCondition() {
         return !condition.conditions().isEmpty();
+    }
+
+    /** The spans of some of a side's rows, or null unless it is a join on a range. */
+    long[] spansOf(JoinSide side, WeightedBatch rows) {
+        return spans.map(columns ->
+                        SpanColumns.read(rows.columns()[side == left ? columns.left() : columns.right()], rows.size()))
+                .orElse(null);
+    }
+
+    JoinSide otherThan(JoinSide side) {
+        return side == left ? right : left;
     }
 
     boolean givesPairs() {

@@ -88,7 +88,10 @@ final class JoinedRows implements StoreRows {
                 meeting = merged.of(keys).flatMap(givesPairs ? held::pairWith : held::matchWith);
             } else {
                 var few = new UntouchedRows(partnerSide, partners, keys, work);
-                meeting = givesPairs ? few.all().flatMap(held::pairWith) : held.search(few);
+                meeting = givesPairs
+                        ? held.partnersIn(few, _ -> true, UntouchedRows.NO_LIMIT)
+                                .flatMap(held::pairWith)
+                        : held.search(few);
             }
             return join.showsAlone(side) ? new Stages().then(() -> meeting).then(held::alone) : meeting;
         }

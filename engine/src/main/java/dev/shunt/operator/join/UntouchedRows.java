@@ -5,6 +5,8 @@ import dev.shunt.batch.Keys;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.work.WorkContext;
+import java.util.Arrays;
+import java.util.function.IntFunction;
 import java.util.function.IntPredicate;
 
 /** One side's rows for some keys, but only those that it had before the epoch and still has. Outside an epoch that is all of them. */
@@ -48,6 +50,11 @@ final class UntouchedRows {
 
     /** @param limit how many of a key's stored rows are enough. The side's filter and the changes may leave fewer */
     Probe of(IntPredicate wantedKeys, int limit) {
+        return of(wantedKeys, limit, null);
+    }
+
+    /** @param stretches for each key of a join on a range, what its wanted rows meet. Others may come too. Null for any other join */
+    Probe of(IntPredicate wantedKeys, int limit, IntFunction<SpanStretches> stretches) {
         var asked = new int[keys.size()];
         int count = 0;
         for (int key = 0; key < asked.length; key++) {
@@ -55,7 +62,7 @@ final class UntouchedRows {
             asked[count] = key;
             count += !replaced && wantedKeys.test(key) ? 1 : 0;
         }
-        return new Probe(asked, count, unique ? NO_LIMIT : limit);
+        return new Probe(asked, count, unique ? NO_LIMIT : limit, stretches);
     }
 
     final class Probe implements PartnerCursor {
@@ -63,13 +70,14 @@ final class UntouchedRows {
         private final int count;
         private final int limit;
         private final KeyedCursor cursor;
+        private final SpanLookup bySpans;
         private final Retractions retractions;
         private final SideCursor shown = new SideCursor(side, this::nextStored, work);
 
         /** For each key, how many stored rows it has given. Null if there is no limit. */
         private final int[] given;
 
-        private Probe(int[] asked, int count, int limit) {
+        private Probe(int[] asked, int count, int limit, IntFunction<SpanStretches> stretches) {
             this.asked = asked;
             this.count = count;
             this.limit = limit;
@@ -77,7 +85,16 @@ final class UntouchedRows {
             retractions = changes == null || unique
                     ? null
                     : Retractions.of(changes, changes.keys(keys.width()), changedKeys, asked, count);
-            if (count == 0) {
+            bySpans = count == 0 || stretches == null
+                    ? null
+                    : new SpanLookup(
+                            stored,
+                            keys.select(asked, count),
+                            side.storedColumns,
+                            index -> stretches.apply(asked[index]),
+                            limit,
+                            work);
+            if (count == 0 || bySpans != null) {
                 cursor = null;
             } else if (given == null) {
                 cursor = stored.lookup(keys.select(asked, count), side.storedColumns, work);
@@ -92,6 +109,10 @@ final class UntouchedRows {
 
         /** Whether the limit may have hidden some of a key's rows. */
         boolean wasCutShort(int key) {
+            if (bySpans != null) {
+                int index = Arrays.binarySearch(asked, 0, count, key);
+                return index >= 0 && bySpans.wasCutShort(index);
+            }
             return given != null && given[key] == limit;
         }
 
@@ -102,6 +123,12 @@ final class UntouchedRows {
         }
 
         private KeyedRows nextStored() {
+            if (bySpans != null) {
+                KeyedRows rows = bySpans.next();
+                return rows == null
+                        ? null
+                        : new KeyedRows(rows.rows(), KeyedRows.select(asked, rows.keys(), rows.size()));
+            }
             WeightedBatch batch = cursor == null ? null : cursor.next();
             if (batch == null) {
                 return null;

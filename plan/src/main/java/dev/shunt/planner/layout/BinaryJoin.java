@@ -7,6 +7,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
+import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
@@ -14,6 +15,7 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.TypeFacts;
+import dev.shunt.planner.layout.Precedent.LiveJoin;
 import dev.shunt.planner.wiring.Half;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
@@ -24,6 +26,8 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * One join, for which this finds two stores whose matching rows share a shard. A table or groups serves as it is if its
@@ -55,6 +59,7 @@ final class BinaryJoin {
     private final List<Term> others = new ArrayList<>();
     private final List<Term> filter;
     private final Key key;
+    private final Optional<JoinSpans> spans;
     /** For each side, whether its own store has that key. */
     private final List<Boolean> asStored;
 
@@ -65,7 +70,8 @@ final class BinaryJoin {
             Operand left,
             Operand right,
             Conjuncts conjuncts,
-            java.util.function.Function<Atom.Group, GroupKey> groupKeys) {
+            java.util.function.Function<Atom.Group, GroupKey> groupKeys,
+            Predicate<LiveJoin> maySeek) {
         this.kind = kind;
         this.left = left;
         this.right = right;
@@ -78,8 +84,27 @@ final class BinaryJoin {
         equalities.sort(Comparator.comparing(Equality::left, GroupKey.USUAL_ORDER.thenComparing(Term.ORDER)));
         Optional<Key> leftKey = ownKey(groupKeys, Port.LEFT);
         Optional<Key> rightKey = ownKey(groupKeys, Port.RIGHT);
-        this.key = leftKey.or(() -> rightKey).orElseGet(() -> new Key(equalities, equalities.size()));
-        this.asStored = List.of(leftKey.equals(Optional.of(key)), rightKey.equals(Optional.of(key)));
+        var whole = new Key(equalities, equalities.size());
+        Key plain = leftKey.or(() -> rightKey).orElse(whole);
+        List<Boolean> suits = List.of(leftKey.equals(Optional.of(plain)), rightKey.equals(Optional.of(plain)));
+        this.spans = JoinSpans.of(others, left, right)
+                .filter(_ -> !hasOneRowForAKey(Port.LEFT) && !hasOneRowForAKey(Port.RIGHT))
+                .filter(_ -> maySeek.test(new LiveJoin(
+                        likeness(Port.LEFT, plain, Optional.empty(), suits),
+                        likeness(Port.RIGHT, plain, Optional.empty(), suits))));
+        this.key = spans.isPresent() ? whole : plain;
+        this.asStored = spans.isPresent() ? List.of(false, false) : suits;
+    }
+
+    private boolean hasOneRowForAKey(int side) {
+        return Dependencies.isUnique(
+                operand(side).rows(),
+                equalities.stream().map(equality -> equality.of(side)).toList());
+    }
+
+    /** Whether it is a join on a range, which reads only a few of a key's rows. */
+    boolean seeks() {
+        return spans.isPresent();
     }
 
     /** The index that a side needs for these columns of the joined rows to be read. Empty if it needs none. */
@@ -96,9 +121,17 @@ final class BinaryJoin {
                     .filter(own -> !(own instanceof Term.Literal))
                     .forEach(read::add);
         }
-        List<Term> terms = key.parts.stream().map(part -> part.of(side)).toList();
-        return Optional.of(
-                new IndexRequest(withWholeKey(side), innerIds.get(side), terms, key.partitionWidth, List.copyOf(read)));
+        return Optional.of(new IndexRequest(
+                withWholeKey(side),
+                innerIds.get(side),
+                termsOf(side, key, spans),
+                key.partitionWidth,
+                List.copyOf(read)));
+    }
+
+    private static List<Term> termsOf(int side, Key key, Optional<JoinSpans> spans) {
+        return Stream.concat(key.parts.stream().map(part -> part.of(side)), spans.map(both -> both.of(side)).stream())
+                .toList();
     }
 
     /** Rows whose key is NULL would all lie on one shard. They match nothing, so only a side that keeps such rows needs them. */
@@ -119,10 +152,16 @@ final class BinaryJoin {
     }
 
     Likeness likeness(int side) {
-        return request(side, List.of())
-                .map(request -> request.indexed().likeness())
-                .orElseGet(() -> Likeness.of(
-                        operand(side).rows().soleAtom().orElseThrow().id()));
+        return likeness(side, key, spans, asStored);
+    }
+
+    private Likeness likeness(int side, Key by, Optional<JoinSpans> then, List<Boolean> isOwnKey) {
+        Rows rows = operand(side).rows();
+        return isOwnKey.get(side)
+                ? Likeness.of(rows.soleAtom().orElseThrow().id())
+                : new IndexRequest(rows, innerIds.get(side), termsOf(side, by, then), by.partitionWidth, List.of())
+                        .indexed()
+                        .likeness();
     }
 
     /** {@code indexes} has, for each side that needs one, an index that covers its {@link #request}. */
@@ -133,6 +172,10 @@ final class BinaryJoin {
                 left.supplies().test(leaf) ? read(leaf, left, first, Port.LEFT) : read(leaf, right, second, Port.RIGHT);
 
         var matching = new ArrayList<Expression>();
+        spans.ifPresent(both -> matching.add(new Expression.Call(
+                Function.SPANS_MEET,
+                List.of(first.read.apply(both.left()), second.read.apply(both.right())),
+                Type.BOOLEAN)));
         others.forEach(conjunct -> matching.add(Terms.toExpression(conjunct, leaves)));
         equalities.forEach(equality -> matching.add(leftToTest(equality, first, second)));
         var join = new Input.Join(kind, key.parts.size(), first.store, second.store, Expressions.and(matching));

@@ -153,7 +153,13 @@ public final class Blueprint {
         Identity id = hazard.checkId();
         RowDesign check = design(id, RowDesign.class, () -> {
             List<Term> fails = List.of(Terms.present(failure));
-            List<Tap> failing = taps(hazard.rows(), List.of(failure)).stream()
+            // A bound that can fail is watched without its range. Only if the join's index lacks all other rows is that
+            // no product.
+            Rows watched = joins.seeksFor(view) && JoinOrder.isJoin(hazard.rows())
+                    ? hazard.rows()
+                            .where(Lists.concatenate(hazard.rows().conditions(), List.of(JoinSpans.neededFor(failure))))
+                    : hazard.rows();
+            List<Tap> failing = taps(watched, List.of(failure)).stream()
                     .map(tap -> tap.where(fails))
                     .toList();
             return new RowDesign(
@@ -303,6 +309,14 @@ public final class Blueprint {
         });
     }
 
+    /** For a join on a range, which would otherwise have these sides. In a view from before there were spans it keeps them,
+     * as it could not be patched otherwise. */
+    boolean maySeek(Precedent.LiveJoin plain) {
+        return policy.allowsSpans()
+                && (precedent.seeksBehind(currentView)
+                        || !precedent.joinsBehind(currentView).contains(plain));
+    }
+
     GroupKey keyOf(Atom.Group group) {
         return groupKeys.computeIfAbsent(
                 group.id(), _ -> precedent.keyOf(group).orElseGet(() -> GroupKey.choose(group.keys())));
@@ -352,7 +366,8 @@ public final class Blueprint {
                 Operand.within(full.left(), Attribute.Passed.Side.LEFT, instance),
                 Operand.within(full.right(), Attribute.Passed.Side.RIGHT, instance),
                 new BinaryJoin.Conjuncts(List.of(), full.condition(), List.of()),
-                this::keyOf);
+                this::keyOf,
+                this::maySeek);
     }
 
     private static List<Term> passedFor(List<Term> columns) {

@@ -7,9 +7,11 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.layout.LayoutSearch.IndexChoice;
 import dev.shunt.planner.layout.LayoutSearch.JoinChoice;
 import dev.shunt.planner.wiring.Port;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Predicate;
 
 /** Lays out a blueprint's joins and their indexes, as {@link LayoutSearch} advises. */
@@ -17,6 +19,7 @@ final class JoinLayout {
     private final Blueprint blueprint;
     private final Hindsight hindsight;
     private final SharedDesigns shared;
+    private final Set<String> seeking = new HashSet<>();
     private final Map<Identity, JoinOrder> orders;
 
     /** {@code orders} is a cache, which attempts at one blueprint share. */
@@ -29,7 +32,11 @@ final class JoinLayout {
 
     /** A join that covers the rows. {@code columns} are those that are known to be read. */
     JoinDesign join(Rows rows, List<Term> columns) {
-        return switch (search().join(rows, columns)) {
+        JoinChoice choice = search().join(rows, columns);
+        if (choice.split().join().seeks()) {
+            seeking.add(blueprint.currentView());
+        }
+        return switch (choice) {
             case JoinChoice.Shared(double _, JoinDesign join) -> join;
             case JoinChoice.Own(double _, Split split) -> {
                 List<Optional<IndexDesign>> indexes = indexes(split.join(), columns);
@@ -66,6 +73,11 @@ final class JoinLayout {
                         .liveIndexes()
                         .costOfDeparting(search().join(rows, columns).split().join())
                 == 0;
+    }
+
+    /** Whether a join on a range has been laid out for the view. */
+    boolean seeksFor(String view) {
+        return seeking.contains(view);
     }
 
     /** For a join that is not shared, though its indexes may be. */
@@ -132,6 +144,6 @@ final class JoinLayout {
     }
 
     JoinOrder order(Rows rows) {
-        return orders.computeIfAbsent(rows.id(), _ -> new JoinOrder(rows, blueprint::keyOf));
+        return orders.computeIfAbsent(rows.id(), _ -> new JoinOrder(rows, blueprint::keyOf, blueprint::maySeek));
     }
 }

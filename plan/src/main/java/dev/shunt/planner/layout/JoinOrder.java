@@ -22,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -70,6 +71,7 @@ final class JoinOrder {
     private final Rows rows;
     private final JoinKeys keys;
     private final java.util.function.Function<Atom.Group, GroupKey> groupKeys;
+    private final Predicate<Precedent.LiveJoin> maySeek;
     private final List<Instance> inner;
     private final List<Instance> attachments;
     /** For each instance, those of which one of its rows meets at most one row. */
@@ -82,7 +84,11 @@ final class JoinOrder {
 
     private List<Split> otherSplits;
 
-    JoinOrder(Rows rows, java.util.function.Function<Atom.Group, GroupKey> groupKeys) {
+    JoinOrder(
+            Rows rows,
+            java.util.function.Function<Atom.Group, GroupKey> groupKeys,
+            Predicate<Precedent.LiveJoin> maySeek) {
+        this.maySeek = maySeek;
         this.rows = rows;
         this.keys = new JoinKeys(rows);
         this.groupKeys = groupKeys;
@@ -242,7 +248,8 @@ final class JoinOrder {
             Atom.Attachment attachment = attachment(step.attached.get());
             Operand right = Operand.within(attachment.right(), Attribute.Passed.Side.RIGHT, step.attached.get());
             var conjuncts = new BinaryJoin.Conjuncts(List.of(), attachment.condition(), rest);
-            return new Split(new BinaryJoin(attachment.kind(), left, right, conjuncts, groupKeys), 1, LOOKED_UP_SHARE);
+            return new Split(
+                    new BinaryJoin(attachment.kind(), left, right, conjuncts, groupKeys, maySeek), 1, LOOKED_UP_SHARE);
         }
         Operand right = Operand.part(rows, step.right);
         List<Term> shared = rows.classes().stream()
@@ -252,7 +259,9 @@ final class JoinOrder {
         var conjuncts = new BinaryJoin.Conjuncts(
                 shared, rest.stream().filter(term -> !right.covers(term)).toList(), List.of());
         return new Split(
-                new BinaryJoin(JoinKind.INNER, left, right, conjuncts, groupKeys), share(step.left), share(step.right));
+                new BinaryJoin(JoinKind.INNER, left, right, conjuncts, groupKeys, maySeek),
+                share(step.left),
+                share(step.right));
     }
 
     private double share(Set<Instance> side) {

@@ -108,6 +108,9 @@ final class LayoutSearch {
     private JoinChoice sharedOrSuggested(Rows rows, List<Term> columns) {
         var choices = new ArrayList<JoinChoice>();
         for (JoinDesign join : shared.joinsCovering(rows)) {
+            if (wouldLoseItsSeek(rows, join)) {
+                continue;
+            }
             List<Term> read = Lists.concatenate(columns, rows.conditionsBeyond(join.rows()));
             choices.add(new JoinChoice.Shared(
                     costOfWidening(join, read)
@@ -128,6 +131,13 @@ final class LayoutSearch {
             }
         }
         return Collections.min(choices, Comparator.comparingDouble(JoinChoice::cost));
+    }
+
+    /** A join on a range, tested after a join that lacks the range, would be a product. */
+    private boolean wouldLoseItsSeek(Rows rows, JoinDesign wider) {
+        return rows.conditionsBeyond(wider.rows()).stream().anyMatch(JoinSpans::isBound)
+                && !wider.split().join().seeks()
+                && orders.apply(rows).lastJoin(List.of()).join().seeks();
     }
 
     private IndexChoice index(IndexRequest request, ToDoubleFunction<Price> costUnlessLive) {

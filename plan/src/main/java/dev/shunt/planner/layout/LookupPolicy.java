@@ -7,6 +7,7 @@ import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
+import dev.shunt.planner.normalize.GraphNormalizer;
 import java.util.ArrayDeque;
 import java.util.HashSet;
 import java.util.List;
@@ -34,10 +35,13 @@ public final class LookupPolicy {
 
     private final Optional<StoreId> clock;
     private final boolean allowsLookups;
+    private final boolean allowsSpans;
     private final int featureLevel;
 
     /** {@code clock} is the table of the time, if the graph has one. */
-    public LookupPolicy(List<Rows> views, Optional<StoreId> clock, boolean allowsLookups, int featureLevel) {
+    public LookupPolicy(
+            List<Rows> views, Optional<StoreId> clock, boolean allowsLookups, boolean allowsSpans, int featureLevel) {
+        this.allowsSpans = allowsSpans && featureLevel >= GraphNormalizer.SEEKING_LEVEL;
         this.featureLevel = featureLevel;
         unvisited = new ArrayDeque<>(views);
         this.clock = clock;
@@ -46,6 +50,11 @@ public final class LookupPolicy {
 
     Optional<StoreId> clock() {
         return clock;
+    }
+
+    /** See {@link JoinSpans}. */
+    boolean allowsSpans() {
+        return allowsSpans;
     }
 
     boolean allowsLookups() {

@@ -36,6 +36,9 @@ public interface Precedent {
     /** The joins that the live view of that name depends on, if there is one. */
     Set<LiveJoin> joinsBehind(String view);
 
+    /** Whether one of those is a join on a range, with {@link JoinSpans}. */
+    boolean seeksBehind(String view);
+
     /** Whether the live view of that name, if there is one, depends on the store. */
     boolean serves(StoreId store, String view);
 

@@ -21,6 +21,9 @@ import java.util.function.IntSupplier;
  * edit costs only the views at and below it, but gives just what a new one would. Safe from any thread.
  */
 public final class GraphNormalizer {
+    /** From this feature level on, groups can keep percentiles, and joins can seek by ranges. */
+    public static final int SEEKING_LEVEL = 6;
+
     // Written out, a chain of views can double at each step. Beyond these sizes a view is stored for its readers.
     private static final int MOST_INSTANCES = 16;
     private static final int MOST_CONDITIONS = 64;

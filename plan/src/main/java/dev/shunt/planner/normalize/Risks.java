@@ -21,7 +21,7 @@ import java.util.OptionalInt;
 /**
  * Decides which expressions need watching. It knows more than {@link Facts} does: a group has at least one row, and counts and sums of INTs are within their {@link TotalLimits}.
  */
-final class Risks {
+public final class Risks {
     private final Map<Term, Integer> numbers = new HashMap<>();
 
     private Risks() {}
@@ -44,7 +44,7 @@ final class Risks {
     }
 
     /** Whether some part of it can be too long. That stops whatever computes it, and does not count as a failure. */
-    static boolean canOutgrowLimit(Term term) {
+    public static boolean canOutgrowLimit(Term term) {
         return term instanceof Term.Call call
                 && (call.function().descriptor().canOutgrowLimit()
                         || call.arguments().stream().anyMatch(Risks::canOutgrowLimit));

@@ -34,9 +34,6 @@ import java.util.stream.IntStream;
 
 /** Walks one view's query from the bottom up. */
 final class ViewNormalizer {
-    /** From this feature level on, groups can keep percentiles. */
-    private static final int SEEKING_LEVEL = 6;
-
     private final ViewDefinition view;
     private final Map<String, NormalRelation> readable;
     private final SharedGroups sharedGroups;
@@ -68,7 +65,7 @@ final class ViewNormalizer {
             int featureLevel) {
         this.literal = literal;
         this.stacks = !literal && featureLevel >= WindowStack.FEATURE_LEVEL;
-        this.seeks = !literal && featureLevel >= SEEKING_LEVEL;
+        this.seeks = !literal && featureLevel >= GraphNormalizer.SEEKING_LEVEL;
         this.view = view;
         this.readable = readable;
         this.sharedGroups = sharedGroups;
@@ -90,7 +87,7 @@ final class ViewNormalizer {
     }
 
     private Relation withGuards(Relation query) {
-        return new EarlyFilters(readable).applyTo(query);
+        return new EarlyFilters(readable).applyTo(seeks ? LatestRows.bounded(query) : query);
     }
 
     private Draft draft(Relation relation) {

@@ -146,6 +146,16 @@ public final class LiveState implements Precedent {
                         .collect(Collectors.toSet()));
     }
 
+    /** No other join reads an index whose key is longer than its own. */
+    @Override
+    public boolean seeksBehind(String view) {
+        return sumsBehind(view)
+                .flatMap(List::stream)
+                .anyMatch(edge -> edge.input() instanceof Input.Join join
+                        && circuit().store(join.left()) instanceof Store.Index index
+                        && index.keyWidth() > join.keyWidth());
+    }
+
     @Override
     public LiveRoots rootsBehind(String view) {
         return rootsBehindViews.computeIfAbsent(view, _ -> rootFinder.in(sumsBehind(view)));
