@@ -156,14 +156,16 @@ public interface MigrationApi {
         }
 
         public PlanReply withSinks(List<String> sinks) {
-            var all = new Notices(notices.undoes(), notices.keeps(), notices.waitsFor(), sinks, notices.access());
+            var all = new Notices(
+                    notices.undoes(), notices.keeps(), notices.waitsFor(), sinks, notices.access(), notices.costs());
             return new PlanReply(problem, liveVersion, tables, untouched, estimatedSeconds, estimate, all, unrehearsed);
         }
 
         public PlanReply alsoWaitingFor(List<Blocker> more) {
             List<Blocker> blockers =
                     Stream.concat(notices.waitsFor().stream(), more.stream()).toList();
-            var all = new Notices(notices.undoes(), notices.keeps(), blockers, notices.sinks(), notices.access());
+            var all = new Notices(
+                    notices.undoes(), notices.keeps(), blockers, notices.sinks(), notices.access(), notices.costs());
             return new PlanReply(problem, liveVersion, tables, untouched, estimatedSeconds, estimate, all, unrehearsed);
         }
 

@@ -13,6 +13,7 @@ import java.util.Random;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -35,6 +36,10 @@ class GroupWorkTest {
                 SELECT percentile_cont(0.99) WITHIN GROUP (ORDER BY v DESC) FILTER (WHERE v > 0) AS x FROM t
                 SELECT g, percentile_cont(0.1) WITHIN GROUP (ORDER BY v) + percentile_disc(0.9) WITHIN GROUP (ORDER BY id) AS x FROM t GROUP BY g
                 SELECT g, mode() WITHIN GROUP (ORDER BY v) AS x FROM t GROUP BY g
+                SELECT g, (array_agg(v ORDER BY at DESC))[1] + (array_agg(id ORDER BY v) FILTER (WHERE v > 9))[1] AS x FROM t GROUP BY g
+                SELECT g, string_agg(DISTINCT (v % 5)::text, ',') AS x FROM t GROUP BY g
+                SELECT t.id + u.id AS x FROM t JOIN u ON u.g = t.g AND t.at > u.since AND t.at - u.since <= INTERVAL '10 minutes'
+                SELECT x FROM t, LATERAL (SELECT u.id AS x FROM u WHERE u.since <= t.at AND u.since > t.at - INTERVAL '9 days' ORDER BY u.since DESC LIMIT 1) l
                 SELECT DISTINCT ON (g) g, v AS x FROM t ORDER BY g, at DESC
                 SELECT t.id + u.id AS x FROM t JOIN u ON u.g = t.g AND t.at BETWEEN u.since AND u.until
                 SELECT t.id + u.id AS x FROM t LEFT JOIN u ON u.g = t.g AND u.since <= t.at AND (u.until IS NULL OR t.at < u.until)
@@ -57,12 +62,31 @@ class GroupWorkTest {
     @MethodSource("queries")
     void aWriteTouchesFewRows(String query) {
         assertThat(rowsOfAWrite(query, MANY)).isBetween(1L, 1500L);
+        assertThat(WholeGroupReads.inWords(plan(query))).isEmpty();
     }
 
-    /** The mean of some epochs, in each of which a row comes, changes or goes, at a random place. Groups read every result. */
-    static long rowsOfAWrite(String query, int rows) {
+    @ParameterizedTest
+    @CsvSource(delimiter = ';', textBlock = """
+            SELECT g, cardinality(array_agg(v ORDER BY at)) AS x FROM t GROUP BY g; w gathers each group's rows
+            SELECT id AS x FROM t WHERE EXISTS (SELECT FROM u WHERE u.g = t.g AND u.since > t.at); w has a join that compares
+            """)
+    void aPlanWarnsWhereItDoesGrow(String query, String warning) {
+        assertThat(rowsOfAWrite(query, 4_000)).isGreaterThan(2 * rowsOfAWrite(query, 1_000));
+        assertThat(WholeGroupReads.inWords(plan(query)))
+                .singleElement()
+                .asString()
+                .startsWith(warning);
+    }
+
+    /** Groups read every result. */
+    private static Plan plan(String query) {
         String sql = TABLES + "CREATE VIEW w AS SELECT count(DISTINCT x) FROM (%s) results".formatted(query);
-        Plan plan = new Planner().plan(GraphVersion.EMPTY, List.of(new SourceFile("w.sql", sql)), PlannerRig.USUAL, 1);
+        return new Planner().plan(GraphVersion.EMPTY, List.of(new SourceFile("w.sql", sql)), PlannerRig.USUAL, 1);
+    }
+
+    /** The mean of some epochs, in each of which a row comes, changes or goes, at a random place. */
+    static long rowsOfAWrite(String query, int rows) {
+        Plan plan = plan(query);
         Catalog.Writable t = plan.next().catalog().tables().get("t");
         Catalog.Writable u = plan.next().catalog().tables().get("u");
         var random = new Random(1);

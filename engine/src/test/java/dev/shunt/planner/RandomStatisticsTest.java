@@ -6,13 +6,14 @@ import dev.shunt.dataflow.Store;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
-/** Percentiles and modes stay equal to PostgreSQL's through writes, edits and failovers, in groups on both sides of having an anchor. */
+/** Percentiles, modes, and first or distinct elements stay equal to PostgreSQL's through writes, edits and failovers, in groups on both sides of having an anchor. */
 class RandomStatisticsTest {
     private static final int VIEWS = 4;
     private static final String TABLE =
@@ -58,7 +59,9 @@ class RandomStatisticsTest {
                         },
                         next -> assertThat(next.stores())
                                 .noneMatch(store -> store instanceof Store.Ranking ranking
-                                        && ranking.window().isPresent()));
+                                        && ranking.window().stream()
+                                                .flatMap(window -> window.calls().stream())
+                                                .anyMatch(call -> !Objects.equals(call.parameter(), true))));
     }
 
     private View view() {
@@ -88,11 +91,16 @@ class RandomStatisticsTest {
         String rest = " WITHIN GROUP (ORDER BY %s" + pick(List.of("", "", " DESC", " NULLS FIRST")) + ")%s";
         String filter = random.nextInt(4) == 0 ? " FILTER (WHERE id % 2 = 0)" : "";
         String any = pick(random.nextBoolean() ? NUMBERS : OTHERS);
-        return switch (random.nextInt(8)) {
+        return switch (random.nextInt(11)) {
             case 0, 1 -> "percentile_cont(" + pick(FRACTIONS) + ")" + rest.formatted(pick(NUMBERS), filter);
             case 2 ->
                 "percentile_cont(" + pick(FRACTIONS) + ")" + rest.formatted("ts - TIMESTAMP '2024-01-01'", filter);
             case 3, 4, 5 -> "percentile_disc(" + pick(FRACTIONS) + ")" + rest.formatted(any, filter);
+            case 7 ->
+                "(array_agg(%s ORDER BY %s, id)%s)[1]"
+                        .formatted(any, pick(List.of("ts", "a DESC", "n NULLS FIRST")), filter);
+            case 8 -> "array_agg(DISTINCT %1$s ORDER BY %1$s DESC)%2$s".formatted(any, filter);
+            case 9 -> "string_agg(DISTINCT (%s)::text, '-')%s".formatted(pick(List.of("s", "a", "id % 9")), filter);
             case 6 -> "mode()" + rest.formatted(any, filter);
             default -> pick(List.of("count(*)", "max(id)", "sum(n)", "count(DISTINCT a)"));
         };

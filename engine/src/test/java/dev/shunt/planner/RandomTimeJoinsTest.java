@@ -41,6 +41,12 @@ class RandomTimeJoinsTest {
             new Range("t.ts", "u.d", ""),
             new Range("t.ts::date", "u.d", ""));
 
+    private static final List<String> DIFFERENCES = List.of(
+            "t.ts - u.ts BETWEEN INTERVAL '-1 hour' AND INTERVAL '1 day'",
+            "t.ts > u.ts AND t.ts - u.ts < INTERVAL '1 month -3 hours'",
+            "u.ts::timestamptz - t.ts::timestamptz BETWEEN INTERVAL '29 days' AND INTERVAL '1 month'",
+            "t.d - u.d BETWEEN -1 AND 27");
+
     private static final List<String> KEYS =
             List.of("true", "t.p = u.p", "t.p IS NOT DISTINCT FROM u.p", "t.p = u.p AND t.id % 2 = u.id % 2");
     private static final List<String> FILTERS = List.of("true", "true", "?.id > 60", "?.id % 5 > 0", "?.a > 2");
@@ -116,6 +122,9 @@ class RandomTimeJoinsTest {
         String last = random.nextInt(4) == 0 && range.point.equals("t.id") ? "t.id + t.a" : range.point;
         String on = String.join(
                 " AND ", pick(KEYS), bound(range.start, last, range.start), bound(range.point, range.end, range.end));
+        if (random.nextInt(6) == 0) {
+            on = pick(KEYS) + " AND " + pick(DIFFERENCES);
+        }
         String shown = "SELECT concat_ws(' ', t.id, u.id, u.$C) AS w FROM ";
         return switch (random.nextInt(8)) {
             case 0, 1 -> shown + "t JOIN u ON " + on + " AND $U WHERE $T";
@@ -148,10 +157,16 @@ class RandomTimeJoinsTest {
         Range times = pick(TIMES);
         boolean back = random.nextInt(3) > 0;
         String test = times.start + (back ? " <" : " >") + pick(List.of("= ", " ")) + times.point;
+        String gap = times.point.equals("t.ts") ? "INTERVAL '2 days'" : "3";
+        String age = times.start + (back ? " > %s - %s" : " < %s + %s").formatted(times.point, gap);
         // The rest must stay as they are: the farthest row is wanted, or another condition can rule the nearest out.
         boolean nearest = random.nextInt(8) > 0;
-        String on =
-                String.join(" AND ", pick(KEYS), test, "$U", random.nextInt(8) == 0 ? "u.id % 3 <> t.id % 3" : "true");
+        String on = String.join(
+                " AND ",
+                pick(KEYS),
+                test,
+                "$U",
+                pick(List.of("u.id % 3 <> t.id % 3", age, age, "true", "true", "true", "true")));
         String order = times.start + (back == nearest ? " DESC" : "") + pick(List.of(", u.id", ", u.id DESC"));
         String extreme = (back == nearest ? "max(" : "min(") + times.start + ")";
         int places = pick(List.of(1, 1, 2, 3));

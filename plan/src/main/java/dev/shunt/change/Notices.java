@@ -12,13 +12,15 @@ import java.util.Optional;
  * @param waitsFor what it would queue behind, if it were applied now
  * @param sinks a sentence for each sink that it reaches
  * @param access a sentence for each user or role that gains rights. It is only ever JSON, in which older releases pass over it
+ * @param costs a sentence for each view in which a write will read a whole group. It too is only ever JSON
  */
 public record Notices(
         List<String> undoes,
         List<String> keeps,
         List<Blocker> waitsFor,
         List<String> sinks,
-        @Since(5) Optional<List<String>> access) {
+        @Since(5) Optional<List<String>> access,
+        @Since(6) Optional<List<String>> costs) {
     public static final Notices NONE = new Notices(List.of(), List.of(), List.of());
 
     public Notices {
@@ -27,10 +29,15 @@ public record Notices(
     }
 
     public Notices(List<String> undoes, List<String> keeps, List<Blocker> waitsFor) {
-        this(undoes, keeps, waitsFor, List.of(), Optional.empty());
+        this(undoes, keeps, waitsFor, List.of(), Optional.empty(), Optional.empty());
     }
 
     public Notices withAccess(List<String> gains) {
-        return new Notices(undoes, keeps, waitsFor, sinks, Optional.of(gains).filter(some -> !some.isEmpty()));
+        return new Notices(undoes, keeps, waitsFor, sinks, Optional.of(gains).filter(some -> !some.isEmpty()), costs);
+    }
+
+    public Notices withCosts(List<String> sentences) {
+        return new Notices(
+                undoes, keeps, waitsFor, sinks, access, Optional.of(sentences).filter(some -> !some.isEmpty()));
     }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.expression;
 
+import dev.shunt.value.Gregorian;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Vector;
@@ -24,8 +25,6 @@ public final class Spans {
 
     /** How many points lie between two whole NUMERICs or doubles. */
     private static final double FRACTIONS = 1 << 20;
-
-    private static final long MICROS_PER_DAY = 86_400_000_000L;
 
     private Spans() {}
 
@@ -102,8 +101,9 @@ public final class Spans {
     }
 
     private static long pointOf(LongForm form, long bits) {
-        long mostDays = Long.MAX_VALUE / MICROS_PER_DAY;
-        return pointOfLong(form == LongForm.DATE ? Math.clamp(bits, -mostDays, mostDays) * MICROS_PER_DAY : bits);
+        long mostDays = Long.MAX_VALUE / Gregorian.MICROS_PER_DAY;
+        return pointOfLong(
+                form == LongForm.DATE ? Math.clamp(bits, -mostDays, mostDays) * Gregorian.MICROS_PER_DAY : bits);
     }
 
     private static long pointOfLong(long value) {

@@ -6,11 +6,11 @@ public record Interval(int months, int days, long micros) {
     public static final int DAYS_PER_MONTH = 30;
 
     /** The length in days, rounded down. With {@link #microsOfDay} it decides order and equality. */
-    long wholeDays() {
+    public long wholeDays() {
         return (long) months * DAYS_PER_MONTH + days + Math.floorDiv(micros, Gregorian.MICROS_PER_DAY);
     }
 
-    long microsOfDay() {
+    public long microsOfDay() {
         return Math.floorMod(micros, Gregorian.MICROS_PER_DAY);
     }
 

@@ -13,6 +13,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.Refusal;
+import dev.shunt.planner.WholeGroupReads;
 import dev.shunt.rehearsal.FallbackPlanner;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.value.SqlException;
@@ -64,8 +65,11 @@ final class OfflinePlanner {
                             plan.untouchedOf(live) + leftOut,
                             0,
                             Optional.empty(),
-                            Notices.NONE.withAccess(
-                                    new AccessGains(live.catalog(), plan.next().catalog()).inWords()),
+                            Notices.NONE
+                                    .withAccess(new AccessGains(
+                                                    live.catalog(), plan.next().catalog())
+                                            .inWords())
+                                    .withCosts(WholeGroupReads.inWords(plan)),
                             List.of()),
                     Optional.of(GraphComparison.of(live, plan)),
                     Optional.empty());

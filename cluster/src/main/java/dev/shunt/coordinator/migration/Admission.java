@@ -9,6 +9,7 @@ import dev.shunt.estimate.Forecast;
 import dev.shunt.ledger.Journal;
 import dev.shunt.merge.AccessGains;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.WholeGroupReads;
 import java.util.List;
 import java.util.Optional;
 
@@ -56,7 +57,8 @@ sealed interface Admission {
                                 blockersOf(planned, journal.lastMigration() + 1, journal))
                         .withAccess(new AccessGains(
                                         live.catalog(), planned.plan().next().catalog())
-                                .inWords()),
+                                .inWords())
+                        .withCosts(WholeGroupReads.inWords(planned.plan())),
                 planned.unrehearsed());
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.planner.layout;
 
+import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.Spans;
@@ -9,6 +10,8 @@ import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.TypeFacts;
 import dev.shunt.planner.normalize.Risks;
 import dev.shunt.planner.wiring.Port;
+import dev.shunt.value.Gregorian;
+import dev.shunt.value.Interval;
 import dev.shunt.value.Type;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -31,8 +34,18 @@ record JoinSpans(Term left, Term right) {
     private static final Set<Function> TESTS = EnumSet.of(
             Function.AND, Function.OR, Function.NOT, Function.IS_NULL, Function.LESS, Function.LESS_OR_EQUAL);
 
-    /** {@code low} is at most {@code high}, or if it {@code isOpen}, one of them may be NULL instead. */
-    private record Bound(Term low, Term high, boolean isOpen) {
+    /** So many are sure to fit a long as microseconds. */
+    private static final long MOST_DAYS = 1_000_000;
+
+    private static final Set<Type.Kind> MOMENTS =
+            EnumSet.of(Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ);
+
+    /** {@code low} is at most {@code high}, unless one of them is NULL. Each side's row also passes a condition of its own. */
+    private record Bound(Term low, Term high, Term ofLow, Term ofHigh) {
+        boolean isOpen() {
+            return !ofHigh.equals(Terms.present(high)) || !ofLow.equals(Terms.present(low));
+        }
+
         Optional<Type.Kind> scale() {
             return Spans.scaleOf(low.type().kind());
         }
@@ -46,6 +59,11 @@ record JoinSpans(Term left, Term right) {
         boolean hasAPoint() {
             return fromLeft.low.equals(fromRight.high) || fromRight.low.equals(fromLeft.high);
         }
+
+        /** As that of a row's validity is, which is likely to be shorter than any other. */
+        boolean isOpen() {
+            return fromLeft.isOpen() || fromRight.isOpen();
+        }
     }
 
     static Optional<JoinSpans> of(List<Term> conjuncts, Operand left, Operand right) {
@@ -58,7 +76,7 @@ record JoinSpans(Term left, Term right) {
                         .filter(second ->
                                 second.leadsFrom(right, left) && second.scale().equals(first.scale()))
                         .map(second -> new Range(first, second)))
-                .max(Comparator.comparing(Range::hasAPoint))
+                .max(Comparator.comparing(Range::hasAPoint).thenComparing(Range::isOpen))
                 .map(range -> new JoinSpans(
                         left.restate().apply(span(range.fromLeft, range.fromRight)),
                         right.restate().apply(span(range.fromRight, range.fromLeft))));
@@ -99,9 +117,7 @@ record JoinSpans(Term left, Term right) {
     /** NULL where the row can match nothing, which would otherwise cover all points. */
     private static Term span(Bound starting, Bound ending) {
         return Terms.when(
-                Terms.and(List.of(
-                        starting.isOpen ? Terms.TRUE : Terms.present(starting.low),
-                        ending.isOpen ? Terms.TRUE : Terms.present(ending.high))),
+                Terms.and(List.of(starting.ofLow, ending.ofHigh)),
                 Terms.call(Function.SPAN, Type.BIGINT, starting.low, ending.high));
     }
 
@@ -111,16 +127,62 @@ record JoinSpans(Term left, Term right) {
                 : List.of(conjunct);
         for (Term option : options) {
             if (option instanceof Term.Call test
-                    && (test.function() == Function.LESS || test.function() == Function.LESS_OR_EQUAL)
+                    && isLess(test)
                     && test.arguments().stream().allMatch(JoinSpans::canBeStored)
                     && TypeFacts.family(test.argument(0).type())
                             == TypeFacts.family(test.argument(1).type())
                     && options.stream()
                             .allMatch(other -> other.equals(test) || saysOneIsNull(other, test.arguments()))) {
-                return Optional.of(new Bound(test.argument(0), test.argument(1), options.size() > 1));
+                Term low = test.argument(0);
+                Term high = test.argument(1);
+                return Optional.of(
+                        options.size() > 1
+                                ? new Bound(low, high, Terms.TRUE, Terms.TRUE)
+                                : new Bound(low, high, Terms.present(low), Terms.present(high)));
             }
         }
-        return Optional.empty();
+        return conjunct instanceof Term.Call test && isLess(test) ? ofDifference(test) : Optional.empty();
+    }
+
+    private static boolean isLess(Term.Call test) {
+        return test.function() == Function.LESS || test.function() == Function.LESS_OR_EQUAL;
+    }
+
+    /** {@code later - earlier < gap} bounds the later by {@code earlier + gap}. A sum that overflows is NULL, and so no bound. */
+    private static Optional<Bound> ofDifference(Term.Call test) {
+        boolean isAtMost = test.argument(1) instanceof Term.Literal;
+        if (!(test.argument(isAtMost ? 0 : 1) instanceof Term.Call difference
+                && difference.function() == Function.SUBTRACT
+                && MOMENTS.contains(difference.argument(0).type().kind())
+                && difference.argument(0).type().kind()
+                        == difference.argument(1).type().kind()
+                && canBeStored(difference.argument(0))
+                && canBeStored(difference.argument(1))
+                && test.argument(isAtMost ? 1 : 0) instanceof Term.Literal gap)) {
+            return Optional.empty();
+        }
+        Term later = difference.argument(0);
+        Term earlier = difference.argument(1);
+        return elapsed(gap.constant())
+                .map(length -> Terms.from(
+                        Calls.of(Function.ADD, new Expression.Column(0, earlier.type()), length), List.of(earlier)))
+                .map(limit -> isAtMost
+                        ? new Bound(later, limit, Terms.present(later), Terms.present(earlier))
+                        : new Bound(limit, later, Terms.present(earlier), Terms.present(later)));
+    }
+
+    /** Intervals are compared with months of 30 days and days of 24 hours, but are not added so. */
+    private static Optional<Expression> elapsed(Expression.Constant gap) {
+        return switch (gap.value()) {
+            case Interval length
+            when Math.abs(length.wholeDays()) < MOST_DAYS ->
+                Optional.of(new Expression.Constant(
+                        new Interval(0, 0, length.wholeDays() * Gregorian.MICROS_PER_DAY + length.microsOfDay()),
+                        Type.INTERVAL));
+            case Long days
+            when -MOST_DAYS < days && days < MOST_DAYS -> Optional.of(new Expression.Constant(days, Type.INT));
+            case null, default -> Optional.empty();
+        };
     }
 
     private static boolean canBeStored(Term value) {

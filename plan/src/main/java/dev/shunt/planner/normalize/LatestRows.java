@@ -33,13 +33,16 @@ import java.util.stream.Stream;
  *   join on day &lt;= at      =&gt;      join on day &lt;= at AND (next_day IS NULL OR at &lt; next_day)
  * </pre>
  *
- * <p>Safety: a pair is dropped only if a later partner with the same key passes the inequality too. No other condition reads both sides, so
+ * <p>Safety: a pair is dropped only if a later partner with the same key passes the inequality too. No other condition can rule that out, so
  * that is a pair of the same row, in the same partition, and it comes earlier in the order. So the first places stay as they are, with all
  * their ties. The same goes for the first <i>n</i>, for a MAX, and in the other direction.
  */
 final class LatestRows {
     /** Each row is paired with so many partners. */
     private static final long MOST_PLACES = 100;
+
+    private static final Set<Function> BELOW = EnumSet.of(Function.LESS, Function.LESS_OR_EQUAL);
+    private static final Set<Function> ABOVE = EnumSet.of(Function.GREATER, Function.GREATER_OR_EQUAL);
 
     /** Of the operator that picks, over the join's columns. */
     private record Choice(List<Expression> partition, List<SortKey> order, long places) {}
@@ -185,6 +188,8 @@ final class LatestRows {
             }
         }
         boolean keepsPartitions = choice.partition.stream().allMatch(part -> isOfOther(part) || key.contains(part));
+        rest.removeIf(conjunct ->
+                comparison(conjunct).filter(test -> limitsAge(test, time.get())).isPresent());
         return Optional.of(rest)
                 .filter(_ -> rest.size() == 1 && keepsPartitions)
                 .flatMap(_ -> comparison(rest.getFirst()))
@@ -217,22 +222,33 @@ final class LatestRows {
                 : Optional.empty();
     }
 
-    /** Whether the order starts at the other side's value, and leads away from it. For more places than one, a cast must keep the order. */
+    /** Whether the order starts at the other side's value, and leads away from it. */
     private static boolean leadsUpTo(Comparison test, SortKey time, long places) {
-        Set<Function> towards = time.descending()
-                ? EnumSet.of(Function.LESS, Function.LESS_OR_EQUAL)
-                : EnumSet.of(Function.GREATER, Function.GREATER_OR_EQUAL);
-        boolean isOfTheTime = test.own.equals(time.value())
-                || (test.own instanceof Expression.Call cast
-                        && cast.function() == Function.CAST
-                        && cast.argument(0).equals(time.value())
-                        && Facts.equalMeansSame(time.value())
-                        && (places == 1
-                                || (time.value().type().kind() == Type.Kind.DATE
-                                        && cast.type().kind() == Type.Kind.TIMESTAMP)));
-        return towards.contains(test.function)
+        boolean isOfTheTime = keepsOrder(test.own, time.value())
+                || (places == 1 && isCastOf(test.own, time.value()) && Facts.equalMeansSame(time.value()));
+        return (time.descending() ? BELOW : ABOVE).contains(test.function)
                 && isOfTheTime
                 && Spans.scaleOf(test.own.type().kind()).isPresent();
+    }
+
+    /** As in "but no older than a week". If a partner passes it, so do all that come before it in the order. */
+    private static boolean limitsAge(Comparison test, SortKey time) {
+        return (time.descending() ? ABOVE : BELOW).contains(test.function) && keepsOrder(test.own, time.value());
+    }
+
+    /** A cast in a time zone may not, where the clocks go back. */
+    private static boolean keepsOrder(Expression value, Expression time) {
+        return value.equals(time)
+                || (isCastOf(value, time)
+                        && EnumSet.of(Type.Kind.DATE, Type.Kind.TIMESTAMP)
+                                .containsAll(
+                                        List.of(value.type().kind(), time.type().kind())));
+    }
+
+    private static boolean isCastOf(Expression value, Expression time) {
+        return value instanceof Expression.Call cast
+                && cast.function() == Function.CAST
+                && cast.argument(0).equals(time);
     }
 
     private Relation withNext(Comparison test, List<Expression> own, List<Expression> key, SortKey time, long places) {

@@ -15,6 +15,7 @@ import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.BitSet;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,36 +24,55 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 
 /**
- * An aggregation without the windows through which the binder computes its percentiles and modes. A window reads a whole group at each
- * write. A percentile becomes an accumulator, and a mode the first row of a ranking of each value's count.
+ * An aggregation without those of the binder's windows that need not read a whole group at each write:
+ *
+ * <ul>
+ *   <li>A percentile becomes an accumulator.
+ *   <li>A mode is the first row of a ranking of each value's count.
+ *   <li>An array of which only the first element is read is the first row of a ranking.
+ *   <li>An array of distinct values is gathered from groups by the value.
+ * </ul>
  *
  * <p>Safety: such a window lies directly under the aggregation, and its partitions are the groups. It gives its result to one row
  * of each, from which a MAX picks it up. So that MAX is the statistic of the window's argument over the group.
  *
- * @param rest has as many columns. In a percentile's place it has the MAX of the values, and in that of a mode a count
+ * @param rest has as many columns. In a percentile's place it has the MAX of the values, and in that of any other a count
  * @param percentiles by the position of their calls
+ * @param apart likewise the others, which are computed beside the groups and joined to them
  */
-record OrderStatistics(Relation.Aggregate rest, Map<Integer, Percentile> percentiles, Map<Integer, SortKey> modes) {
-    /** Empty if it has none that can be taken out. */
-    static Optional<OrderStatistics> of(Relation.Aggregate aggregate) {
+record OrderStatistics(Relation.Aggregate rest, Map<Integer, Percentile> percentiles, Map<Integer, Statistic> apart) {
+    /** @param onlyFirst whether its readers use nothing but its first element */
+    record Statistic(WindowCall call, List<SortKey> order, boolean onlyFirst) {
+        boolean canBeTakenOut() {
+            return call.kind() == WindowCall.Kind.GATHER
+                    ? onlyFirst || call.parameter().equals(true)
+                    : call.kind().isForFirstRow() && call.type().kind().hasOrderedKeys() && order.size() == 1;
+        }
+    }
+
+    /**
+     * Empty if it has none that can be taken out.
+     *
+     * @param uses all that is computed from its columns
+     */
+    static Optional<OrderStatistics> of(Relation.Aggregate aggregate, List<Expression> uses) {
         var calls = new ArrayList<>(aggregate.calls());
         var percentiles = new TreeMap<Integer, Percentile>();
-        var modes = new TreeMap<Integer, SortKey>();
+        var apart = new TreeMap<Integer, Statistic>();
         var taken = new BitSet();
         for (int index = 0; index < calls.size(); index++) {
             AggregateCall call = calls.get(index);
-            Optional<Found> found = find(aggregate, call);
-            if (found.isEmpty()) {
+            if (!(find(aggregate, index, uses).filter(Statistic::canBeTakenOut).orElse(null)
+                    instanceof Statistic found)) {
                 continue;
             }
-            WindowCall statistic = found.get().call;
-            Expression value = statistic.argument();
-            if (statistic.kind() == WindowCall.Kind.MODE) {
-                modes.put(index, new SortKey(value, found.get().descending, found.get().descending));
+            if (found.call.kind() == WindowCall.Kind.MODE || found.call.kind() == WindowCall.Kind.GATHER) {
+                apart.put(index, found);
                 calls.set(index, count());
             } else {
-                percentiles.put(index, Percentile.of(statistic, found.get().descending));
-                calls.set(index, new AggregateCall(call.kind(), value, false, Expression.TRUE, call.type()));
+                percentiles.put(
+                        index, Percentile.of(found.call, found.order.getFirst().descending()));
+                calls.set(index, max(found.call.argument()));
             }
             taken.or(Expressions.columns(call.argument()));
         }
@@ -61,33 +81,41 @@ record OrderStatistics(Relation.Aggregate rest, Map<Integer, Percentile> percent
                 : Optional.of(new OrderStatistics(
                         new Relation.Aggregate(without(taken, aggregate.input()), aggregate.keys(), List.copyOf(calls)),
                         percentiles,
-                        modes));
+                        apart));
     }
 
-    private record Found(WindowCall call, boolean descending) {}
-
-    private static Optional<Found> find(Relation.Aggregate aggregate, AggregateCall call) {
+    private static Optional<Statistic> find(Relation.Aggregate aggregate, int index, List<Expression> uses) {
+        AggregateCall call = aggregate.calls().get(index);
         if (call.kind() != AggregateCall.Kind.MAX
                 || !call.filter().equals(Expression.TRUE)
-                || !(call.argument() instanceof Expression.Column column)) {
+                || !(call.argument() instanceof Expression.Column column)
+                || aggregate.calls().stream()
+                                .filter(other -> other.argument().equals(column))
+                                .count()
+                        > 1) {
             return Optional.empty();
         }
         for (Relation rows = aggregate.input(); rows instanceof Relation.Window window; rows = window.input()) {
             int position = column.index() - Relations.width(window.input());
             if (position >= 0) {
-                WindowCall statistic = window.calls().get(position);
-                boolean suits = statistic.kind().isForFirstRow()
-                        && statistic.kind() != WindowCall.Kind.GATHER
-                        && statistic.type().kind().hasOrderedKeys()
-                        && window.order().size() == 1
-                        && Set.copyOf(window.partition()).equals(Set.copyOf(aggregate.keys()));
-                return suits
-                        ? Optional.of(
-                                new Found(statistic, window.order().getFirst().descending()))
-                        : Optional.empty();
+                boolean onlyFirst = uses.stream()
+                        .allMatch(use -> readsOnlyFirst(use, aggregate.keys().size() + index));
+                return Optional.of(new Statistic(window.calls().get(position), window.order(), onlyFirst))
+                        .filter(_ -> Set.copyOf(window.partition()).equals(Set.copyOf(aggregate.keys())));
             }
         }
         return Optional.empty();
+    }
+
+    private static boolean readsOnlyFirst(Expression use, int array) {
+        if (!(use instanceof Expression.Call call)) {
+            return !Expressions.columns(use).get(array);
+        }
+        return (call.function() == Function.ELEMENT
+                        && call.argument(0) instanceof Expression.Column
+                        && call.argument(1) instanceof Expression.Constant(Long place, Type _)
+                        && place == 1)
+                || call.arguments().stream().allMatch(argument -> readsOnlyFirst(argument, array));
     }
 
     /** The same columns, with NULL in those that are taken. */
@@ -111,42 +139,92 @@ record OrderStatistics(Relation.Aggregate rest, Map<Integer, Percentile> percent
                 kept.isEmpty() ? input : new Relation.Window(input, window.partition(), window.order(), kept), columns);
     }
 
-    private static AggregateCall count() {
-        return new AggregateCall(AggregateCall.Kind.COUNT, Expression.ONE, false, Expression.TRUE, Type.BIGINT);
-    }
-
-    /** The groups of {@link #rest}, with the {@link #modes} in their places. */
-    Relation withModes() {
+    /** The groups of {@link #rest}, with those that are computed {@link #apart} in their places. */
+    Relation joined() {
         int keyWidth = rest.keys().size();
         var columns = new ArrayList<>(Relations.columns(rest));
         Relation joined = rest;
-        for (Map.Entry<Integer, SortKey> mode : modes.entrySet()) {
-            Relation commonest = commonest(mode.getValue());
-            List<Expression> added = Relations.shift(Relations.columns(commonest), Relations.width(joined));
+        for (Map.Entry<Integer, Statistic> each : apart.entrySet()) {
+            Statistic wanted = each.getValue();
+            Relation results = wanted.call.kind() == WindowCall.Kind.MODE
+                    ? commonest(wanted)
+                    : wanted.onlyFirst ? firstElement(wanted) : distinctElements(wanted);
+            List<Expression> added = Relations.shift(Relations.columns(results), Relations.width(joined));
             List<Expression> sameGroup = IntStream.range(0, keyWidth)
                     .mapToObj(key -> test(Function.NOT_DISTINCT, columns.get(key), added.get(key)))
                     .toList();
-            joined = new Relation.Join(JoinKind.LEFT, joined, commonest, Expressions.and(sameGroup));
-            columns.set(keyWidth + mode.getKey(), added.get(keyWidth));
+            joined = new Relation.Join(JoinKind.LEFT, joined, results, Expressions.and(sameGroup));
+            columns.set(keyWidth + each.getKey(), added.get(keyWidth));
         }
         return new Relation.Project(joined, columns);
     }
 
-    /** Starts with a group's key and its commonest value. A group that has only NULLs has no row. */
-    private Relation commonest(SortKey value) {
+    /** These three give a group's key and its result. A group that has only NULLs may have no row. */
+    private Relation commonest(Statistic mode) {
         int keyWidth = rest.keys().size();
-        var counts = new Relation.Aggregate(
-                rest.input(), Lists.concatenate(rest.keys(), List.of(value.value())), List.of(count()));
+        var counts = new Relation.Aggregate(rest.input(), withKeys(List.of(mode.call.argument())), List.of(count()));
         List<Expression> columns = Relations.columns(counts);
-        var ranked = new Relation.Rank(
-                new Relation.Filter(counts, Expressions.not(test(Function.IS_NULL, columns.get(keyWidth)))),
-                RankKind.ROW_NUMBER,
+        boolean descending = mode.order.getFirst().descending();
+        return first(
+                counts,
                 columns.subList(0, keyWidth),
                 List.of(
                         new SortKey(columns.getLast(), true, true),
-                        new SortKey(columns.get(keyWidth), value.descending(), value.nullsFirst())));
-        return new Relation.Filter(
-                ranked, test(Function.EQUAL, Relations.columns(ranked).getLast(), Expression.ONE));
+                        new SortKey(columns.get(keyWidth), descending, descending)),
+                columns.get(keyWidth));
+    }
+
+    /** Each row brings an array of at least one element, or NULL. */
+    private Relation firstElement(Statistic array) {
+        return first(rest.input(), rest.keys(), array.order, array.call.argument());
+    }
+
+    /** The order of a DISTINCT aggregate has all its arguments. So rows that it ties bring equal arrays, of which one is kept anyway. */
+    private Relation distinctElements(Statistic array) {
+        int keyWidth = rest.keys().size();
+        var values = new Relation.Aggregate(
+                rest.input(), withKeys(SortKey.values(array.order)), List.of(max(array.call.argument())));
+        List<Expression> columns = Relations.columns(values);
+        Iterator<Expression> sortedBy = columns.listIterator(keyWidth);
+        var window = new Relation.Window(
+                values,
+                columns.subList(0, keyWidth),
+                SortKey.rewrite(array.order, _ -> sortedBy.next()),
+                List.of(array.call.over(columns.getLast())));
+        // It must not be taken out again.
+        var results = new Relation.Project(window, Relations.columns(window));
+        return new Relation.Aggregate(
+                results, window.partition(), List.of(max(results.columns().getLast())));
+    }
+
+    private List<Expression> withKeys(List<Expression> more) {
+        return Lists.concatenate(rest.keys(), more);
+    }
+
+    /** For each key, the first value that is not NULL. */
+    private static Relation first(Relation rows, List<Expression> keys, List<SortKey> order, Expression value) {
+        var ranked = new Relation.Rank(
+                new Relation.Filter(rows, Expressions.not(test(Function.IS_NULL, value))),
+                RankKind.ROW_NUMBER,
+                keys,
+                order);
+        return new Relation.Project(
+                new Relation.Filter(
+                        ranked, test(Function.EQUAL, Relations.columns(ranked).getLast(), Expression.ONE)),
+                Lists.concatenate(keys, List.of(value)));
+    }
+
+    private static AggregateCall count() {
+        return new AggregateCall(AggregateCall.Kind.COUNT, Expression.ONE, false, Expression.TRUE, Type.BIGINT);
+    }
+
+    private static AggregateCall max(Expression value) {
+        return new AggregateCall(
+                AggregateCall.Kind.MAX,
+                value,
+                false,
+                Expression.TRUE,
+                value.type().unconstrained());
     }
 
     private static Expression test(Function function, Expression... arguments) {

@@ -116,7 +116,8 @@ final class ViewNormalizer {
             }
             case Relation.Values values -> values(values);
             case Relation.Filter filter -> filter(draft(filter.input()), filter.condition());
-            case Relation.Project project -> project(draft(project.input()), project.columns());
+            case Relation.Project project ->
+                project(draft(withStatisticsApart(project.input(), project.columns())), project.columns());
             case Relation.Join join
             when join.isOnDemand() && Relations.canFail(join.right()) && !Facts.canFail(join.condition()) ->
                 onDemand(join);
@@ -124,7 +125,10 @@ final class ViewNormalizer {
                 join.kind() == JoinKind.INNER
                         ? filter(product(draft(join.left()), draft(join.right())), join.condition())
                         : outerJoin(join);
-            case Relation.Aggregate aggregate -> aggregate(aggregate);
+            case Relation.Aggregate aggregate ->
+                statisticsApart(aggregate, Relations.columns(aggregate))
+                        .map(this::draft)
+                        .orElseGet(() -> aggregate(aggregate));
             case Relation.Rank rank -> rank(rank);
             case Relation.Window window -> window(window);
             case Relation.Expand expand -> {
@@ -248,13 +252,27 @@ final class ViewNormalizer {
         return new Draft(joined, join.kind().keepsRightColumns() ? risky : left.risky());
     }
 
+    /** The same rows, as far as {@code uses} can tell. */
+    private Relation withStatisticsApart(Relation rows, List<Expression> uses) {
+        return switch (rows) {
+            case Relation.Filter filter ->
+                new Relation.Filter(
+                        withStatisticsApart(filter.input(), concatenate(uses, List.of(filter.condition()))),
+                        filter.condition());
+            case Relation.Aggregate aggregate ->
+                statisticsApart(aggregate, uses).orElse(aggregate);
+            case Relation _ -> rows;
+        };
+    }
+
+    private Optional<Relation> statisticsApart(Relation.Aggregate aggregate, List<Expression> uses) {
+        Optional<OrderStatistics> statistics = seeks ? OrderStatistics.of(aggregate, uses) : Optional.empty();
+        statistics.ifPresent(found -> percentiles.put(found.rest(), found.percentiles()));
+        return statistics.map(OrderStatistics::joined);
+    }
+
     /** As it is written, unless nothing like that is stored and the groups of one side of its join are. */
     private Draft aggregate(Relation.Aggregate aggregate) {
-        Optional<OrderStatistics> statistics = seeks ? OrderStatistics.of(aggregate) : Optional.empty();
-        if (statistics.isPresent()) {
-            percentiles.put(statistics.get().rest(), statistics.get().percentiles());
-            return draft(statistics.get().withModes());
-        }
         int before = hazards.size();
         Draft written = grouped(aggregate);
         if (literal || percentiles.containsKey(aggregate) || sharedGroups.readsStoredGroups(written.block())) {
