@@ -77,9 +77,41 @@ record JoinSpans(Term left, Term right) {
                                 second.leadsFrom(right, left) && second.scale().equals(first.scale()))
                         .map(second -> new Range(first, second)))
                 .max(Comparator.comparing(Range::hasAPoint).thenComparing(Range::isOpen))
+                .or(() -> bounds.stream()
+                        .flatMap(bound -> ofCheck(bound, left, right).stream())
+                        .findFirst())
                 .map(range -> new JoinSpans(
                         left.restate().apply(span(range.fromLeft, range.fromRight)),
                         right.restate().apply(span(range.fromRight, range.fromLeft))));
+    }
+
+    /**
+     * A bound that can fail is watched by a join of the failing rows, which has only the other bound. With no end to their range, the
+     * opposite side is stored as the view's own join has it, and needs no second index.
+     */
+    private static Optional<Range> ofCheck(Bound bound, Operand left, Operand right) {
+        boolean fromLeft = bound.leadsFrom(left, right);
+        if (!fromLeft && !bound.leadsFrom(right, left)) {
+            return Optional.empty();
+        }
+        Term none = Terms.literal(null, bound.low.type());
+        Optional<Bound> opposite = Optional.empty();
+        if (hasOnlyFailures(fromLeft ? left : right)) {
+            opposite = Optional.of(new Bound(bound.high, none, bound.ofHigh, Terms.TRUE));
+        } else if (hasOnlyFailures(fromLeft ? right : left)) {
+            opposite = Optional.of(new Bound(none, bound.low, Terms.TRUE, bound.ofLow));
+        }
+        return opposite.map(other -> fromLeft ? new Range(bound, other) : new Range(other, bound));
+    }
+
+    private static boolean hasOnlyFailures(Operand side) {
+        return side.rows().conditions().stream()
+                .anyMatch(condition -> condition instanceof Term.Call not
+                        && not.function() == Function.NOT
+                        && not.argument(0) instanceof Term.Call isNull
+                        && isNull.function() == Function.IS_NULL
+                        && isNull.argument(0) instanceof Term.Call failure
+                        && failure.function() == Function.FAILURE_OF);
     }
 
     /** Whether a join could seek by it. */
