@@ -143,6 +143,7 @@ public interface ToWorker {
      * @param relieved the slow or silent nodes that have lost all their leaders
      * @param mayStop whether this node, which is stopping, has handed over all that it can
      * @param clockNanos the time by which a {@link Lease} is measured
+     * @param thirdCopies those of the repairs whose shards two other nodes hold, so that they are elastic work
      */
     record Probe(
             long term,
@@ -160,7 +161,8 @@ public interface ToWorker {
             KeptFiles files,
             SortedSet<NodeId> relieved,
             boolean mayStop,
-            @Since(Lease.LEVEL) Optional<Long> clockNanos) {}
+            @Since(Lease.LEVEL) Optional<Long> clockNanos,
+            @Since(6) Optional<SortedSet<ShardId>> thirdCopies) {}
 
     /**
      * @param held the shards that this node can restore to {@code checkpoint}

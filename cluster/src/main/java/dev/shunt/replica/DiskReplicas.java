@@ -226,6 +226,11 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     @Override
+    public void repairElastically(Set<ShardId> shards) {
+        repairs.setElastic(shards);
+    }
+
+    @Override
     public Set<ShardId> present() {
         Set<ShardId> present = new TreeSet<>();
         replicas.forEach((shard, replica) -> {

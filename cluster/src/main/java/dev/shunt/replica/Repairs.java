@@ -14,6 +14,7 @@ import dev.shunt.topology.ShardId;
 import dev.shunt.trace.files.RunFile;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
+import dev.shunt.work.Credits;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -42,6 +43,7 @@ final class Repairs {
     private final Function<ShardId, Replica> replicas;
     private final Downloader downloader;
     private volatile boolean gentle;
+    private volatile Set<ShardId> elastic = Set.of();
 
     Repairs(
             Transport transport,
@@ -67,6 +69,10 @@ final class Repairs {
         gentle = spare;
     }
 
+    void setElastic(Set<ShardId> shards) {
+        elastic = shards;
+    }
+
     CompletableFuture<Void> repair(ShardId shard, NodeId source) {
         Replica replica = replicas.apply(shard);
         Replica.Repair repair = replica.beginRepair();
@@ -85,12 +91,24 @@ final class Repairs {
                         beginWholeCopy(shard, source, offer);
                     }
                     repair.copy(
-                            offered.manifests(), offered.installed(), file -> downloader.source(source, offer, file));
+                            offered.manifests(),
+                            offered.installed(),
+                            file -> givingWay(shard, downloader.source(source, offer, file)));
                 } finally {
                     limits.endReceiving(offer);
                     var _ = transport.send(source, WITHDRAW, offer);
                 }
                 return null;
+            }
+        });
+    }
+
+    /** While it waits it asks for no further chunk, which spares the source, the link and the disk too. */
+    private ReplicaFiles.Source givingWay(ShardId shard, ReplicaFiles.Source download) {
+        return pieces -> download.copyTo(piece -> {
+            pieces.accept(piece);
+            if (elastic.contains(shard)) {
+                Credits.OF_NODE.giveWay();
             }
         });
     }

@@ -73,6 +73,9 @@ public interface ShardReplicas {
     /** While this is on, repairs leave most of this node's link to its clients and the log. */
     void spareTheNetwork(boolean spare);
 
+    /** From now on the repairs of these shards, and of no others, give way to late epochs. */
+    default void repairElastically(Set<ShardId> shards) {}
+
     /** The shards with anything on this disk. */
     Set<ShardId> present();
 

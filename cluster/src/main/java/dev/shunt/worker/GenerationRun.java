@@ -64,6 +64,7 @@ final class GenerationRun {
     private final Map<NodeId, SendWindow> exchanges = new HashMap<>();
     private final WriteMeter meter = new WriteMeter();
     private final ExpectedDataflow expected;
+    private final ScanPace scanPace;
     private volatile Engine engine;
     private volatile boolean messageLost;
     private Dataflow dataflow = Dataflow.EMPTY;
@@ -96,6 +97,8 @@ final class GenerationRun {
         compute = threads.meter().counting(threads.compute());
         threads.meter().reset();
         expected = new ExpectedDataflow(threads.scans());
+        scanPace = new ScanPace(
+                threads.loop(), grant -> !ended && (engine.poll(grant).computing() || !running.isDone()));
         led = IntStream.range(0, start.leaders().size())
                 .filter(shard -> start.leaders().get(shard).equals(transport.self()))
                 .mapToObj(ShardId::new)
@@ -172,6 +175,7 @@ final class GenerationRun {
         }
     }
 
+    /** Only a coordinator of feature level 5 asks for this. */
     CompletableFuture<Void> grantScans(ScanGrant scans) {
         if (engine != null) {
             engine.poll(scans);
@@ -198,6 +202,9 @@ final class GenerationRun {
         CompletableFuture<Optional<Dataflow>> next = order.dataflow()
                 .map(edits -> expected.decode(edits).thenApply(dataflow::with).thenApply(Optional::of))
                 .orElseGet(() -> CompletableFuture.completedFuture(Optional.empty()));
+        if (order.builds().advances()) {
+            scanPace.follow(order.builds().scans());
+        }
         threads.credits().watch(result, sealed.number() == 0);
         Futures.forward(
                 gather(order)

@@ -288,6 +288,7 @@ class RareRacesTest {
                 KeptFiles.ALL,
                 new TreeSet<>(),
                 false,
+                Optional.empty(),
                 Optional.empty());
 
         cluster.crash(node);

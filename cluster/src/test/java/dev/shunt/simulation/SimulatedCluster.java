@@ -115,6 +115,9 @@ final class SimulatedCluster implements Observer {
         nodes().forEach(this::boot);
         network.notice();
         world.watch(this);
+        if (setup.limits().scanRowsPerGrant() < Integer.MAX_VALUE) {
+            world.watch(new SlowScans(this));
+        }
     }
 
     /** A node that is added starts a little later, and one that is removed is switched off for good. */

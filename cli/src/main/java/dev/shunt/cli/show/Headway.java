@@ -70,6 +70,11 @@ record Headway(MigrationReport report, long countedAtMillis) {
         double done = whole().done();
         double seconds = done < SHARE_THAT_SHOWS_THE_PACE ? report.estimate().seconds() : countedAtMillis / done / 1000;
         double left = seconds - report.elapsedMillis() / 1000.0;
-        return rate + (left > 0 ? "about " + Words.duration(left) + " left" : "longer than estimated");
+        if (left <= 0) {
+            return rate + "longer than estimated";
+        }
+        double bound = report.estimate().upperSeconds();
+        return rate + "about " + Words.duration(left) + " left"
+                + (seconds > bound ? ", so it will be late: the bound was " + Words.duration(bound) : "");
     }
 }

@@ -22,6 +22,12 @@ class ProgressTest {
     }
 
     @Test
+    void aPaceThatWillPassTheBoundSaysSoBeforehand() {
+        assertThat(Headway.of(report(20, 1_000_000)).outlook())
+                .endsWith(" left, so it will be late: the bound was 45 s");
+    }
+
+    @Test
     void rowsBeyondTheEstimateDoNotClaimTheEnd() {
         assertThat(Progress.bars(Headway.of(report(40, 5_000_000)).then(report(50, 5_000_000)), Palette.PLAIN))
                 .startsWith(
@@ -34,7 +40,7 @@ class ProgressTest {
         return Json.read("""
                 {"id": 7, "phase": "filling", "detail": "", "elapsed_millis": %d,
                  "unsaved_work": [], "work": [{"name": "daily", "rows_read": %d, "rows_written": 0}],
-                 "estimate": {"seconds": 30, "rows_read": 3000000, "rows_written": 1000000,
+                 "estimate": {"seconds": 30, "upper_seconds": 45, "rows_read": 3000000, "rows_written": 1000000,
                    "upkeep": {"arriving_rows_per_second": 12345},
                    "tables": [{"name": "daily", "rows_read": 3000000, "rows_written": 1000000}]}}
                 """.formatted(1000 * seconds, rowsRead), MigrationReport.class);

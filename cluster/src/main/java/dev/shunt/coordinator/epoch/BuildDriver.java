@@ -5,53 +5,47 @@ import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.ScanGrant;
 import dev.shunt.engine.program.BackfillId;
-import dev.shunt.ledger.RunningMigration;
+import dev.shunt.estimate.Pacing;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Follows the backfills of one dataflow. The engines know which may start when; this only tells each epoch what all of them
  * agree on, and asks for an epoch when they need one. Between epochs each node holds a call open, and answers it as soon as it has news.
  */
 final class BuildDriver {
-    private static final Duration GRANT_INTERVAL = Duration.ofMillis(15);
-
     /** What stages that follow each other quickly may add to the lag. */
     private static final Duration GAP = Duration.ofMillis(350);
 
     private final LeaderTerm term;
     private final GenerationWorkers workers;
-    private final BuildPace pace;
+    private final List<MigrationBuild> builds;
     private final OpenRanges ranges;
     private final Map<NodeId, BuildStatus> statuses = new TreeMap<>();
     private final Set<NodeId> watched = new HashSet<>();
-    private final Map<Long, Optional<Integer>> firstFills = new TreeMap<>();
     private BuildStatus agreed = BuildStatus.UNKNOWN;
     private BuildOrder lastOrder = BuildOrder.NONE;
     private Set<BackfillId> running = Set.of();
     private long epochs;
     private long epochStartedAtMillis;
-    private boolean granting;
+    private Duration orderedAt;
     private Duration advancedAt;
     private Duration wroteAt;
 
-    BuildDriver(LeaderTerm term, GenerationWorkers workers, BuildPace pace, OpenRanges ranges) {
+    BuildDriver(LeaderTerm term, GenerationWorkers workers, List<MigrationBuild> builds, OpenRanges ranges) {
         this.ranges = ranges;
         this.term = term;
         this.workers = workers;
-        this.pace = pace;
+        this.builds = builds;
         advancedAt = term.loop().now();
         wroteAt = advancedAt;
+        orderedAt = advancedAt;
     }
 
     /** If they need none, it sees to it that the coordinator hears when they do. They must not all be done. */
@@ -60,7 +54,6 @@ final class BuildDriver {
                 agreed.waiting() > 0 || !agreed.computing() || !dueRanges().isEmpty();
         if (!needed) {
             statuses.forEach(this::watch);
-            grant();
         }
         return needed;
     }
@@ -74,7 +67,7 @@ final class BuildDriver {
      * so if those ran back to back, each stage of a deep graph would last an epoch, however little it has to do.
      */
     boolean wantsAGap() {
-        return !pace.holdsScansBack()
+        return !areScansHeldBack()
                 && term.loop().since(advancedAt).compareTo(OpenRanges.RANGE) < 0
                 && term.loop().since(wroteAt).compareTo(GAP) < 0;
     }
@@ -137,40 +130,29 @@ final class BuildDriver {
         }
     }
 
-    private void grant() {
-        if (granting || !pace.holdsScansBack()) {
-            return;
-        }
-        granting = true;
-        term.loop().schedule(GRANT_INTERVAL, () -> {
-            if (!term.hasEnded()) {
-                ScanGrant scans = grantScans();
-                workers.order(
-                        ToWorker.GRANT_SCANS,
-                        (_, fence) -> new ToWorker.GrantScans(
-                                fence, workers.generation().number(), scans),
-                        _ -> granting = false);
-            }
-        });
+    private boolean areScansHeldBack() {
+        return term.limits().scanRowsPerGrant() < Integer.MAX_VALUE
+                || !pacings().values().stream().allMatch(Pacing.FREE::equals);
     }
 
     private ScanGrant grantScans() {
-        firstFillsOf(running -> running.migration().mustHurryAt(term.loop().wallMillis()))
-                .forEach(pace::free);
-        return pace.grantScans(term.loop().now());
+        Duration sinceLast = term.loop().since(orderedAt);
+        orderedAt = term.loop().now();
+        long mostRows = term.limits().scanRowsPerGrant();
+        return term.shape().featureLevel() >= ScanGrant.LEVEL_OF_RATES
+                ? ScanOrders.withRates(pacings(), mostRows)
+                : ScanOrders.withRowsFor(sinceLast, pacings(), mostRows);
     }
 
-    /** That is how a {@link ScanGrant} names migrations. */
-    private Set<Integer> firstFillsOf(Predicate<RunningMigration> which) {
-        return term.state().journal().filling().stream()
-                .filter(which)
-                .flatMap(running -> firstFills
-                        .computeIfAbsent(
-                                running.migration().id(),
-                                _ -> running.plan().transition().fills().stream()
-                                        .min(Integer::compare))
-                        .stream())
-                .collect(Collectors.toCollection(TreeSet::new));
+    /** By first fill, which is how a {@link ScanGrant} names migrations. */
+    private Map<Integer, Pacing> pacings() {
+        var pacings = new TreeMap<Integer, Pacing>();
+        for (MigrationBuild build : builds) {
+            build.firstFill()
+                    .ifPresent(
+                            fill -> pacings.put(fill, build.pacingAt(term.loop().wallMillis())));
+        }
+        return pacings;
     }
 
     private void agree() {

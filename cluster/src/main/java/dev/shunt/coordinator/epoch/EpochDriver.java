@@ -424,8 +424,7 @@ final class EpochDriver {
             builds = journal.filling().stream().map(this::buildOf).toList();
             fills = builds.isEmpty()
                     ? Optional.empty()
-                    : Optional.of(new BuildDriver(
-                            term, workers, pace.begin(builds, term.loop().now()), scans.ranges()));
+                    : Optional.of(new BuildDriver(term, workers, builds, scans.ranges()));
         }
     }
 

@@ -39,6 +39,7 @@ final class MigrationBuild {
     private final RunningMigration atStart;
     private final List<BackfillId> backfills;
     private final Set<Integer> fills;
+    private final Optional<Integer> firstFill;
     private final Optional<Countdown> countdown;
 
     /** The end of the log when it was taken up. Rows that were written by then count as old rows. */
@@ -70,6 +71,7 @@ final class MigrationBuild {
         atStart = running;
         backfills = BackfillId.allIn(running.plan().transition());
         fills = running.plan().transition().fills();
+        firstFill = fills.stream().min(Integer::compare);
         countdown = running.countdown();
         judgedFrom = running.migration().addsChecks() ? committed : CommitPoint.START;
     }
@@ -93,11 +95,13 @@ final class MigrationBuild {
 
     /** Empty for a hold that has nothing to build. */
     Optional<Integer> firstFill() {
-        return fills.stream().min(Integer::compare);
+        return firstFill;
     }
 
-    Pacing pacing() {
-        return atStart.migration().pacing();
+    Pacing pacingAt(long nowMillis) {
+        return atStart.migration().mustHurryAt(nowMillis)
+                ? Pacing.FREE
+                : atStart.migration().pacing();
     }
 
     /** Present for a rebuild. */

@@ -3,23 +3,20 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.CommitPoint;
-import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.ledger.Stretch;
 import java.time.Duration;
 import java.util.List;
-import java.util.TreeMap;
 
 /** What a coordinator has learnt from its epochs: of the traffic, of writes and of loads. It outlives generations and versions. */
 public final class Pace {
-    private final Limits limits;
     private final TrafficMeter meter;
     private final LoadPace loads;
     private final WriteWindow window;
     private Duration plainEpoch = Duration.ZERO;
 
     public Pace(LeaderTerm term) {
-        limits = term.limits();
+        Limits limits = term.limits();
         meter = new TrafficMeter(term.loop().now());
         loads = new LoadPace(limits);
         Ledger ledger = term.ledger();
@@ -41,12 +38,6 @@ public final class Pace {
 
     public LoadPace loads() {
         return loads;
-    }
-
-    BuildPace begin(List<MigrationBuild> builds, Duration now) {
-        var pacings = new TreeMap<Integer, Pacing>();
-        builds.forEach(build -> build.firstFill().ifPresent(fill -> pacings.put(fill, build.pacing())));
-        return new BuildPace(pacings, limits, now);
     }
 
     /** What an epoch of writes has been taking. */

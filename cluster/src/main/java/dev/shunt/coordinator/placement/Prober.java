@@ -190,7 +190,15 @@ public final class Prober {
                 term.ledger().keptFiles(),
                 relieved(),
                 isLetGo,
-                Optional.of(term.loop().now().toNanos()));
+                Optional.of(term.loop().now().toNanos()),
+                Optional.of(withTwoHolders(repairs.keySet()))
+                        .filter(_ -> term.shape().featureLevel() >= 6));
+    }
+
+    private SortedSet<ShardId> withTwoHolders(Set<ShardId> shards) {
+        var held = new TreeSet<>(shards);
+        held.removeIf(shard -> roster.holders(shard, roster.reports().keySet()).size() < 2);
+        return held;
     }
 
     /** A node that a new coordinator has yet to hear from is not silent, and may still serve reads from before a handover. */

@@ -5,7 +5,7 @@ package dev.shunt.coordinator.term;
  *
  * @param backlogBytes committed writes that may wait for a checkpoint
  * @param epochRows the most written rows in one epoch
- * @param scanRowsPerGrant the most rows that a shard scans for a migration before it hears from the coordinator again
+ * @param scanRowsPerGrant the most rows that an epoch lets a shard scan for a migration. Only the simulation limits that
  * @param fanOutEntries the most entries that an epoch may change on one node, beyond those that its writes explain
  * @param largeLoadRows a load with so many rows lets other writes in between its slices, however cheap it is thought to be
  * @param loadedRows the most rows of all smaller loads together that may be unpublished, however cheap they are thought to be

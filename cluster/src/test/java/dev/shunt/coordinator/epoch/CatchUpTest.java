@@ -5,7 +5,6 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.Units;
-import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowChange;
@@ -122,12 +121,18 @@ class CatchUpTest {
         /** Runs the migration to its end, checks the view, and says how long it took. */
         Duration migrate(Budget budget, int ingest) {
             Duration start = now;
-            var pace = new BuildPace(Map.of(0, forecast(budget).pacing()), new Limits(0, 0, 1_000), now);
+            var pacings = Map.of(0, forecast(budget).pacing());
+            Duration orderedAt = now;
             boolean filled = false;
             while (!filled) {
                 assertThat(now.minus(start)).isLessThan(PATIENCE);
                 rig.engine().finishComputing();
-                var order = new BuildOrder(rig.engine().status(), pace.grantScans(now), true, Set.of());
+                var order = new BuildOrder(
+                        rig.engine().status(),
+                        ScanOrders.withRowsFor(now.minus(orderedAt), pacings, 1_000),
+                        true,
+                        Set.of());
+                orderedAt = now;
                 filled = epoch(plan.transition(), ingest, order).filled();
             }
             long counted = rig
