@@ -21,6 +21,7 @@ import dev.shunt.planner.Plan;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -90,15 +91,24 @@ final class Estimator {
                 SourceFillCost.NONE);
     }
 
+    /** A glance errs toward too much, and what the new state replaces may cost as much. So only a closer look's objection waits out a burst. */
     CompletableFuture<Ruling> confirm(Candidate candidate, Look look, Ruling first) {
-        if (first.objections().stream().anyMatch(Judge.Objection::dueToTraffic)) {
-            return rule(candidate.comparing(), Look.CLOSE, SECOND_LOOK);
+        if (first.objectsToTraffic()) {
+            Duration due = term.loop().now().plus(SECOND_LOOK);
+            return rule(candidate.comparing(), Look.CLOSE)
+                    .thenCompose(closer -> closer.objectsToTraffic()
+                            ? rule(
+                                    candidate.comparing(),
+                                    Look.CLOSE,
+                                    Collections.max(List.of(
+                                            Duration.ZERO, due.minus(term.loop().now()))))
+                            : CompletableFuture.completedFuture(closer));
         }
         boolean harmless = first.objections().isEmpty()
                 && (first.hasWideMargin() || first.forecast().estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK);
         return harmless || look == Look.CLOSE
                 ? CompletableFuture.completedFuture(first)
-                : rule(candidate.comparing(), Look.CLOSE, Duration.ZERO);
+                : rule(candidate.comparing(), Look.CLOSE);
     }
 
     CompletableFuture<Ruling> rule(Candidate candidate, Look look) {

@@ -22,6 +22,10 @@ record Ruling(
         List<KeyScan> scansWanted,
         boolean hasWideMargin,
         long freeDiskBytes) {
+    boolean objectsToTraffic() {
+        return objections.stream().anyMatch(Judge.Objection::dueToTraffic);
+    }
+
     Ruling whateverTheTraffic() {
         return new Ruling(
                 forecast,
