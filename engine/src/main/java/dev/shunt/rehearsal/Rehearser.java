@@ -96,6 +96,11 @@ public final class Rehearser {
         return rehearse(Steps.unlimited(), limit, _ -> {});
     }
 
+    /** Makes the first run, only so that its code gets compiled. */
+    public void warmUp() {
+        rehearse(new Steps(0, CompletableFuture.completedFuture(null)), Duration.ofSeconds(5), _ -> {});
+    }
+
     /**
      * The first run is always made.
      *
