@@ -20,12 +20,14 @@ import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.estimate.sample.StandInResults;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Home;
+import dev.shunt.planner.wiring.Exclusions;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -381,7 +383,7 @@ final class ExpectedContents {
             double different = distinct.among(key, sought, parts);
             partners = Math.max(partners, new KeyCounts(sought, parts).rowsOfHottestKey());
             var found = new LookupSample(lookup, scope.store(store), of(store));
-            rows = found.appendedTo(rows, different);
+            rows = found.appendedTo(rows, different, shareOfDemandIn(lookup));
             double evenly = rows.size() * Math.min(1, of(store).size() / Math.max(1, different));
             noteReach(source, store, Math.max(evenly, found.rowsMatched(sought)));
             read += of(store).size();
@@ -397,6 +399,28 @@ final class ExpectedContents {
                 : rows.whereMadeUp(source.filter(), own.columns().size());
         return new Supply(
                 patched > passed.size() ? rows.resized(patched) : passed, read, steps, partners, 1, 0, patched, true);
+    }
+
+    /** Exclusions have few of the keys, but each for every shard that asks, so their size alone does not tell how few. */
+    private OptionalDouble shareOfDemandIn(Source.Lookup lookup) {
+        return lookup.referrers().isPresent()
+                        && scope.store(lookup.side().store()) instanceof Store.Index copy
+                        && !copy.inputs().isEmpty()
+                        && Exclusions.areFedBy(copy.inputs().getFirst().flow())
+                ? OptionalDouble.of(Math.min(
+                        1,
+                        of(copy.id()).size()
+                                / Math.max(
+                                        1,
+                                        of(copy.inputs()
+                                                        .getFirst()
+                                                        .flow()
+                                                        .source()
+                                                        .stores()
+                                                        .findFirst()
+                                                        .orElseThrow())
+                                                .size())))
+                : OptionalDouble.empty();
     }
 
     private Supply join(Source.Joined joined) {

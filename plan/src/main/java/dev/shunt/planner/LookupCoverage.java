@@ -9,6 +9,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Home;
 import dev.shunt.planner.wiring.ForeignKey;
 import dev.shunt.planner.wiring.Lookup;
+import dev.shunt.planner.wiring.Truth;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -107,7 +108,10 @@ final class LookupCoverage {
                         .isPresent();
     }
 
-    /** It must have a row for each of the demand's for which the key finds one, under the same home and key. */
+    /**
+     * It must have a row for each of the demand's for which the key finds one, under the same home and key. Exclusions, which have
+     * no columns, ask that row to fail one condition too.
+     */
     private boolean copiesAll(Store copy, Key key) {
         int width = key.parts.size();
         if (!isKeyedByHome(copy, 1 + width)
@@ -118,7 +122,20 @@ final class LookupCoverage {
         List<Expression> row =
                 source.sides().stream().flatMap(side -> side.columns().stream()).toList();
         int ownWidth = source.rows().columns().size();
-        if (!(Expressions.and(List.of(source.filter(), filter)) instanceof Expression.Column(int found, var _))
+        List<Expression> above = Expressions.conjuncts(Expressions.and(List.of(source.filter(), filter)));
+        var tests = new ArrayList<>(above);
+        source.lookups()
+                .forEach(lookup ->
+                        tests.addAll(Expressions.conjuncts(lookup.side().filter())));
+        if (columns.size() == 1 + width) {
+            tests.stream()
+                    .filter(test -> Truth.failedIn(test).isPresent())
+                    .findFirst()
+                    .ifPresent(tests::remove);
+        }
+        if (tests.size() != 1
+                || !above.containsAll(tests)
+                || !(tests.getFirst() instanceof Expression.Column(int found, var _))
                 || found < ownWidth
                 || !row.get(found).equals(Expression.TRUE)) {
             return false;
@@ -132,7 +149,7 @@ final class LookupCoverage {
                         && index < ownWidth
                         && isColumn(row.get(index), column);
         return countsAll(stores.get(source.rows().store()), key)
-                && source.sides().stream().allMatch(side -> side.filter().equals(Expression.TRUE))
+                && source.rows().filter().equals(Expression.TRUE)
                 && isOfDemand.test(columns.getFirst(), width)
                 && IntStream.range(0, width)
                         .allMatch(i -> isOfDemand.test(columns.get(1 + i), i)

@@ -65,9 +65,9 @@ final class Planning {
     private final Set<String> settled;
     private final Set<String> stopping;
     private final Precautions precautions;
+    private final int featureLevel;
     private final long retainMillis;
     private final boolean designsAll;
-    private final int featureLevel;
     private int nextNumber;
 
     /** The {@code stopping} views are to be frozen, so their old state is neither patched nor retained. */
@@ -214,7 +214,8 @@ final class Planning {
         Placer placer = placer(state, designed, notRecomputed);
         Map<String, Reading> readings = bind(designed, _ -> true, placer);
         return new Placed(
-                readings, placer.transition(edgesOf(readings), checksOf(readings), edited(), retainMillis > 0));
+                readings,
+                placer.transition(edgesOf(readings), checksOf(readings), edited(), retainMillis > 0, featureLevel));
     }
 
     private static Map<String, Reading> bind(Designed designed, Predicate<String> wanted, Placer placer) {

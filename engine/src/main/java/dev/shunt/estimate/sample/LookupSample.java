@@ -9,6 +9,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalDouble;
 
 /**
  * Sampled rows, each followed by what one lookup finds for it. Two small samples seldom share a key, so a key that the store's sample
@@ -52,10 +53,13 @@ public final class LookupSample {
         }
     }
 
-    /** @param keys how many different ones the rows have */
-    public Sample appendedTo(Sample rows, double keys) {
+    /**
+     * @param keys how many different ones the rows have
+     * @param share of those that the store has, if that is known
+     */
+    public Sample appendedTo(Sample rows, double keys, OptionalDouble share) {
         Sample sought = rows.select(lookup.key());
-        matchUnseenKeys(sought, stored.isWhole() ? 0 : chanceOfAnUnseenMatch(sought, keys));
+        matchUnseenKeys(sought, stored.isWhole() ? 0 : share.orElseGet(() -> chanceOfAnUnseenMatch(sought, keys)));
         var joined = new ArrayList<Sample.Row>();
         for (Sample.Row key : sought.rows()) {
             Object[] own = rows.rows().get(joined.size()).values();

@@ -6,8 +6,10 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Copy;
 import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.Exclusions;
 import dev.shunt.planner.wiring.ForeignKey;
 import dev.shunt.planner.wiring.Part;
+import dev.shunt.planner.wiring.RemoteConditions;
 import dev.shunt.planner.wiring.RemoteReads;
 import dev.shunt.planner.wiring.StoredCopies;
 import dev.shunt.planner.wiring.Stores;
@@ -40,6 +42,9 @@ final class CopyPlacer {
     /** Each is one more probe for every row that reads them all. */
     private static final int MOST_COPIES_IN_A_FAMILY = 3;
 
+    /** Each is one more probe too, if a cheap one. */
+    private static final int MOST_EXCLUSIONS_OF_A_KEY = 2;
+
     private static final int MOST_LISTED_REFERRERS = 256;
 
     /**
@@ -55,6 +60,8 @@ final class CopyPlacer {
 
     private record Demand(ForeignKey key, int partitionWidth) {}
 
+    private record Excluding(Exclusions.Condition condition, Optional<StoreId> forkOf) {}
+
     private record Forked(StoreId origin, Copy.Family family) {}
 
     private final ReuseState reuse;
@@ -67,6 +74,11 @@ final class CopyPlacer {
     private final Map<ForeignKey, StoreId> referrers = new HashMap<>();
     private final Map<Forked, Copy> forks = new HashMap<>();
     private final Map<Copy.Family, List<Copy>> built = new HashMap<>();
+    private final Map<Excluding, StoreId> exclusions = new HashMap<>();
+
+    /** The conditions by which patches take rows out. Few are likely to fail them, or the stores would be built anew. */
+    private final Set<Exclusions.Condition> narrowing = new LinkedHashSet<>();
+
     /** The new copies that may still gain columns. */
     private final Set<StoreId> open = new HashSet<>();
 
@@ -77,20 +89,27 @@ final class CopyPlacer {
     /**
      * @param distrusted live stores that get no new reader
      * @param replaced the families in which one new copy is to take the place of the live ones. It gains those found to need that
+     * @param mayExclude whether it may add {@link Exclusions}
      */
-    CopyPlacer(ReuseState reuse, Set<StoreId> distrusted, Set<Copy.Family> replaced) {
+    CopyPlacer(ReuseState reuse, Set<StoreId> distrusted, Set<Copy.Family> replaced, boolean mayExclude) {
         this.reuse = reuse;
         this.live = reuse.live().copies();
         this.distrusted = distrusted;
         this.replaced = replaced;
         known = reuse.circuit().copy();
         live.stored().stores().stream().filter(store -> live.has(store.id())).forEach(known::put);
+        reuse.steps().values().stream()
+                .filter(step -> mayExclude && step.method().forks())
+                .flatMap(step -> step.during().stream())
+                .filter(edge -> edge.fill() && !edge.input().lookups().isEmpty())
+                .forEach(edge -> narrowing.addAll(new RemoteConditions(edge, known).failed()));
     }
 
     /** Whether live stores, with no new one, lead to all that the edge looks up. */
     static boolean needsNothingNew(Edge edge, UnaryOperator<StoreId> toLive, ReuseState reuse) {
         StoredCopies live = reuse.live().copies();
-        return new RemoteReads(edge, reuse.circuit()).requests().stream().allMatch(request -> {
+        Edge rest = new RemoteConditions(edge, reuse.circuit()).through(new LiveExclusions(live, toLive));
+        return new RemoteReads(rest, reuse.circuit()).requests().stream().allMatch(request -> {
             Copy.Family family = request.family().map(toLive);
             List<Copy> copies = live.copiesOf(family);
             return !copies.isEmpty()
@@ -106,7 +125,31 @@ final class CopyPlacer {
         if (edge.input().lookups().isEmpty()) {
             return edge;
         }
-        return new RemoteReads(edge, known).through(new RemoteReads.Provider() {
+        Edge rest = new RemoteConditions(edge, known).through(new RemoteConditions.Provider() {
+            @Override
+            public List<Exclusions.Condition> conditionsOf(ForeignKey key) {
+                return Stream.concat(
+                                new LiveExclusions(live, reuse::original).conditionsOf(key).stream(),
+                                narrowing.stream()
+                                        .filter(each -> each.foreignKey().equals(key)))
+                        .distinct()
+                        .toList();
+            }
+
+            @Override
+            public Optional<StoreId> exclusions(Exclusions.Condition condition) {
+                Optional<StoreId> chosen = chooseExclusions(condition, reader);
+                reader.store.ifPresent(
+                        store -> chosen.ifPresent(copiesRead.computeIfAbsent(store, _ -> new HashSet<>())::add));
+                return chosen;
+            }
+
+            @Override
+            public StoreId referrers(ForeignKey key) {
+                return referrersOf(key, reader);
+            }
+        });
+        return new RemoteReads(rest, known).through(new RemoteReads.Provider() {
             @Override
             public List<Copy> copies(Copy.Family family, Set<Copy.Column> columns) {
                 List<Copy> chosen = choose(family, columns, reader);
@@ -146,10 +189,7 @@ final class CopyPlacer {
     }
 
     boolean isReplaced(StoreId store) {
-        return mayReplace
-                && live.copy(store)
-                        .filter(copy -> replaced.contains(copy.family()))
-                        .isPresent();
+        return mayReplace && live.familyOf(store).filter(replaced::contains).isPresent();
     }
 
     /** The copies that have gained a column since this was last called. */
@@ -163,6 +203,55 @@ final class CopyPlacer {
     void close() {
         open.clear();
         mayReplace = false;
+    }
+
+    /** Live ones are read until one copy takes the place of all in their family. New ones are only for columns that no copy has. */
+    private Optional<StoreId> chooseExclusions(Exclusions.Condition condition, Reader reader) {
+        ForeignKey key = condition.foreignKey();
+        Exclusions.Condition original = condition.of(reuse.original(key.host()));
+        if (replaced.contains(condition.family()) && (mayReplace || !reader.fromTheStart)) {
+            return Optional.empty();
+        }
+        List<Exclusions> old = live.exclusionsOf(original.foreignKey());
+        Optional<StoreId> same = old.stream()
+                .filter(each -> each.condition().equals(original) && mayRead(each.id(), reader))
+                .map(Exclusions::id)
+                .min(inOrderOfPreference(reader));
+        if (same.isPresent()) {
+            return original.equals(condition) ? same : Optional.of(exclusions(condition, same));
+        }
+        List<Copy> copies = live.copiesOf(original.family());
+        boolean isCopied = condition.columns().stream()
+                .allMatch(column -> column.inEveryCopy(
+                                        known.store(condition.family().target()))
+                                .isPresent()
+                        || copies.stream().anyMatch(copy -> copy.columns().contains(column)));
+        long others = exclusions.keySet().stream()
+                .filter(each -> each.forkOf.isEmpty())
+                .map(Excluding::condition)
+                .filter(each -> each.foreignKey().equals(key) && !each.equals(condition))
+                .count();
+        boolean pays = !isCopied && !copies.isEmpty() && old.size() + others < MOST_EXCLUSIONS_OF_A_KEY;
+        return narrowing.contains(condition)
+                        && !reader.fromTheStart
+                        && (pays || exclusions.containsKey(new Excluding(condition, Optional.empty())))
+                ? Optional.of(exclusions(condition, Optional.empty()))
+                : Optional.empty();
+    }
+
+    private StoreId exclusions(Exclusions.Condition condition, Optional<StoreId> forkOf) {
+        return exclusions.computeIfAbsent(new Excluding(condition, forkOf), _ -> {
+            StoreId demand = demandOf(condition.family());
+            var own = new Exclusions(new StoreId(reuse.nextNumber()), condition);
+            ForeignKey key = condition.foreignKey();
+            add(new Store.Index(own.id(), 1 + key.key().size(), 1, List.of(), forkOf), key, () -> own.edgeFrom(demand));
+            return own.id();
+        });
+    }
+
+    private StoreId demandOf(Copy.Family family) {
+        return demands.computeIfAbsent(
+                new Demand(family.foreignKey(), known.store(family.target()).partitionWidth()), this::demand);
     }
 
     private List<Copy> choose(Copy.Family family, Set<Copy.Column> columns, Reader reader) {
@@ -263,8 +352,7 @@ final class CopyPlacer {
 
     private Copy add(Copy.Family family, List<Copy.Column> columns, Optional<StoreId> forkOf) {
         ForeignKey key = family.foreignKey();
-        StoreId demand = demands.computeIfAbsent(
-                new Demand(key, known.store(family.target()).partitionWidth()), this::demand);
+        StoreId demand = demandOf(family);
         var copy = new Copy(new StoreId(reuse.nextNumber()), family, columns);
         add(new Store.Index(copy.id(), copy.keyWidth(), 1, List.of(), forkOf), key, () -> copy.edgeFrom(demand));
         return copy;

@@ -12,6 +12,7 @@ import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
+import dev.shunt.planner.wiring.Truth;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
@@ -181,7 +182,7 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
 
     /** True where the filter is false or NULL. */
     static Expression fails(Expression filter) {
-        return Expressions.not(new Expression.Call(Function.COALESCE, List.of(filter, Expression.FALSE), Type.BOOLEAN));
+        return Truth.fails(filter);
     }
 
     /** Equal values that look different, as 1.0 and 1.00 do, are different rows to a store. */

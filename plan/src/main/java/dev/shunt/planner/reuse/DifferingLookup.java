@@ -6,6 +6,7 @@ import dev.shunt.expression.Function;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Port;
+import dev.shunt.planner.wiring.Truth;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -71,8 +72,7 @@ final class DifferingLookup {
     private final LookupTree lookups;
 
     private DifferingLookup(Edge edge) {
-        lookups = new LookupTree(edge.input().root().orElseThrow());
-        edge.input().lookups().forEach(lookups::add);
+        lookups = new LookupTree(edge.input().root().orElseThrow(), edge.input().lookups());
     }
 
     /** Conjuncts that hold of each row in which the edges differ, or none. The edges have one input, and columns in one order. */
@@ -126,19 +126,13 @@ final class DifferingLookup {
     }
 
     private static Place placeOf(int argument, Expression.Call first, Expression.Call second, Place place) {
-        int last = first.arguments().size() - 1;
-        if (first.function() == Function.CASE && argument < last) {
-            return argument % 2 == 0
-                    ? place.ofCondition()
-                    : place.among(common(first.argument(argument - 1), second.argument(argument - 1)))
-                            .ofValue();
+        if (Truth.takesTruth(first, argument) && Truth.takesTruth(second, argument)) {
+            return place.ofCondition();
         }
-        boolean takesNullForFalse = first.function() == Function.COALESCE
-                && argument == 0
-                && last == 1
-                && first.argument(1).equals(Expression.FALSE)
-                && second.argument(1).equals(Expression.FALSE);
-        return takesNullForFalse ? place.ofCondition() : place.ofValue();
+        return first.function() == Function.CASE && argument % 2 == 1
+                ? place.among(common(first.argument(argument - 1), second.argument(argument - 1)))
+                        .ofValue()
+                : place.ofValue();
     }
 
     private boolean addPart(Expression before, Expression after, Place place) {
@@ -178,9 +172,9 @@ final class DifferingLookup {
 
     private static Expression truthDiffers(Expression before, Expression after) {
         if (before.equals(Expression.TRUE) || after.equals(Expression.TRUE)) {
-            return Difference.fails(before.equals(Expression.TRUE) ? after : before);
+            return Truth.fails(before.equals(Expression.TRUE) ? after : before);
         }
-        return Difference.differ(Difference.fails(before), Difference.fails(after));
+        return Difference.differ(Truth.fails(before), Truth.fails(after));
     }
 
     private static boolean isCallOf(Function function, Expression expression) {

@@ -66,8 +66,12 @@ public final class Placer {
 
     /** The dataflows that serve these bound readers and checks, and if asked, keep the live state fresh too. */
     public Transition transition(
-            Map<String, List<Edge>> readers, Collection<StoreId> checks, Set<String> edited, boolean retain) {
-        return new Transition(reuse, readers, checks, edited, refreshed, retain);
+            Map<String, List<Edge>> readers,
+            Collection<StoreId> checks,
+            Set<String> edited,
+            boolean retain,
+            int featureLevel) {
+        return new Transition(reuse, readers, checks, edited, refreshed, retain, featureLevel);
     }
 
     /** Present if these readers, which may be only some of the views, need no transition. */

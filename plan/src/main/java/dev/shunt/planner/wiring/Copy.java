@@ -47,14 +47,18 @@ public record Copy(StoreId id, Family family, List<Column> columns) {
 
         /** The port of an input, as seen from {@code top}, which is its side or leads to that. */
         public static Column at(List<Lookup> lookups, int top, Expression.Column read) {
+            return new Column(
+                    pathTo(Port.at(read.index()).side(), top, lookups),
+                    ForeignKey.withWidestType(Port.onSide(read, Port.LEFT)));
+        }
+
+        static List<Lookup> pathTo(int last, int top, List<Lookup> lookups) {
             var path = new ArrayDeque<Lookup>();
-            for (int side = Port.at(read.index()).side();
-                    side != top;
-                    side = lookups.get(side - 1).host()) {
+            for (int side = last; side != top; side = lookups.get(side - 1).host()) {
                 path.addFirst(lookups.get(side - 1).hostedOn(Port.LEFT).withWidestKey());
             }
             path.addFirst(new Lookup(lookups.get(top - 1).store(), List.of()));
-            return new Column(List.copyOf(path), ForeignKey.withWidestType(Port.onSide(read, Port.LEFT)));
+            return List.copyOf(path);
         }
 
         /** Adds the lookups that lead to it, of which the first has the given key. */

@@ -26,6 +26,12 @@ public final class LookupTree {
         this.root = root;
     }
 
+    /** Each of these keeps its side. */
+    public LookupTree(StoreId root, List<Lookup> first) {
+        this(root);
+        lookups.addAll(first);
+    }
+
     /** Gives the lookup's side, which it may have had already. */
     public int add(Lookup lookup) {
         int position = lookups.indexOf(lookup);

@@ -45,7 +45,10 @@ public final class RemoteReads {
         for (int side = 1; side < tops.length; side++) {
             Lookup lookup = lookups.get(side - 1);
             int host = lookup.host();
-            tops[side] = tops[host] > 0 || lookup.liesBeside(storeAt(host), storeAt(side)) ? tops[host] : side;
+            tops[side] =
+                    tops[host] > 0 || lookup.referrers().isPresent() || lookup.liesBeside(storeAt(host), storeAt(side))
+                            ? tops[host]
+                            : side;
         }
         if (Arrays.stream(tops).anyMatch(top -> top > 0)) {
             for (Expression.Column read : edge.withInput(new Input.Unit()).reads()) {
@@ -68,6 +71,17 @@ public final class RemoteReads {
                         .toList());
     }
 
+    /** The side at which the lookups that lead to this one leave the shard, or 0 if they do not. */
+    int topOf(int side) {
+        return tops[side];
+    }
+
+    ForeignKey foreignKeyOf(int top) {
+        Lookup lookup = lookups.get(top - 1);
+        return new ForeignKey(
+                storeAt(lookup.host()).id(), lookup.hostedOn(Port.LEFT).key());
+    }
+
     public List<Request> requests() {
         var byTop = new TreeMap<Integer, List<Copy.Column>>();
         columns.forEach((port, column) ->
@@ -75,8 +89,7 @@ public final class RemoteReads {
         var requests = new ArrayList<Request>();
         byTop.forEach((top, read) -> {
             Lookup lookup = lookups.get(top - 1);
-            var key = new ForeignKey(
-                    storeAt(lookup.host()).id(), lookup.hostedOn(Port.LEFT).key());
+            ForeignKey key = foreignKeyOf(top);
             var families = new LinkedHashMap<Copy.Family, Set<Copy.Column>>();
             for (Copy.Column column : read) {
                 if (column.inEveryCopy(storeAt(top)).isEmpty()) {

@@ -4,6 +4,8 @@ import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Function;
 import dev.shunt.expression.Home;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -19,6 +21,8 @@ public final class StoredCopies {
     private final Circuit stored;
     private final Map<StoreId, Copy> copies = new HashMap<>();
     private final Map<Copy.Family, List<Copy>> families = new HashMap<>();
+    private final Map<StoreId, Exclusions> exclusions = new HashMap<>();
+    private final Map<ForeignKey, List<Exclusions>> exclusionsByKey = new HashMap<>();
     private final Map<ForeignKey, List<Store>> demands = new HashMap<>();
     private final Map<ForeignKey, List<Store>> referrers = new HashMap<>();
     private final Map<StoreId, ForeignKey> foreignKeys = new HashMap<>();
@@ -39,11 +43,23 @@ public final class StoredCopies {
     }
 
     public boolean has(StoreId store) {
-        return copies.containsKey(store) || foreignKeys.containsKey(store);
+        return copies.containsKey(store) || exclusions.containsKey(store) || foreignKeys.containsKey(store);
     }
 
     public Optional<Copy> copy(StoreId store) {
         return Optional.ofNullable(copies.get(store));
+    }
+
+    /** Present for a copy, and for exclusions. */
+    public Optional<Copy.Family> familyOf(StoreId store) {
+        return copy(store)
+                .map(Copy::family)
+                .or(() -> Optional.ofNullable(exclusions.get(store))
+                        .map(own -> own.condition().family()));
+    }
+
+    public List<Exclusions> exclusionsOf(ForeignKey key) {
+        return exclusionsByKey.getOrDefault(key, List.of());
     }
 
     public List<Copy> copiesOf(Copy.Family family) {
@@ -81,6 +97,9 @@ public final class StoredCopies {
 
     private Edge withoutCopies(Edge edge) {
         List<Lookup> lookups = edge.input().lookups();
+        if (lookups.stream().anyMatch(lookup -> exclusions.containsKey(lookup.store()))) {
+            return withoutCopies(withoutExclusions(edge));
+        }
         if (lookups.stream().allMatch(lookup -> lookup.referrers().isEmpty())) {
             return edge;
         }
@@ -90,6 +109,34 @@ public final class StoredCopies {
                 edge.input(),
                 each -> Port.move(each, read -> origins.computeIfAbsent(read, port -> origin(port, lookups, tree))));
         return LookupTree.trimmed(moved.withInput(tree.input()));
+    }
+
+    /** Its conditions then look up their tables. */
+    private Edge withoutExclusions(Edge edge) {
+        List<Lookup> lookups = edge.input().lookups();
+        var tree = new LookupTree(edge.input().root().orElseThrow(), lookups);
+        var conditions = new HashMap<Expression, Expression>();
+        for (int side = 1; side <= lookups.size(); side++) {
+            Exclusions own = exclusions.get(lookups.get(side - 1).store());
+            if (own != null) {
+                Expression passes =
+                        own.condition().addTo(tree, lookups.get(side - 1).key());
+                conditions.put(Exclusions.hasNoRow(side), passes);
+                conditions.put(Port.presence(side), Truth.fails(passes));
+            }
+        }
+        return LookupTree.trimmed(edge.over(tree.input(), each -> replaced(each, conditions)));
+    }
+
+    private static Expression replaced(Expression value, Map<Expression, Expression> conditions) {
+        if (!(value instanceof Expression.Call call)
+                || (call.function() == Function.IS_NULL && conditions.containsKey(call))) {
+            return conditions.getOrDefault(value, value);
+        }
+        List<Expression> arguments = Expressions.each(call.arguments(), argument -> replaced(argument, conditions));
+        return call.function() == Function.AND
+                ? Expressions.and(arguments)
+                : new Expression.Call(call.function(), arguments, call.type());
     }
 
     private Port origin(Port port, List<Lookup> lookups, LookupTree tree) {
@@ -131,6 +178,15 @@ public final class StoredCopies {
 
     private void addCopy(Store store, ForeignKey key, Edge edge) {
         List<Lookup> lookups = edge.input().lookups();
+        Optional<Exclusions.Condition> failed = Expressions.conjuncts(edge.filter()).stream()
+                .flatMap(conjunct -> Truth.failedIn(conjunct).stream())
+                .findFirst()
+                .flatMap(test -> Exclusions.Condition.of(test, key, lookups, 1, stored));
+        if (failed.isPresent()) {
+            exclusions.put(store.id(), new Exclusions(store.id(), failed.get()));
+            exclusionsByKey.computeIfAbsent(key, _ -> new ArrayList<>()).add(exclusions.get(store.id()));
+            return;
+        }
         List<Copy.Column> columns = edge.columns().stream()
                 .skip(store.keyColumns().size())
                 .map(column -> Copy.Column.at(lookups, 1, (Expression.Column) column))
