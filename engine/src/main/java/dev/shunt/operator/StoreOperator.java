@@ -51,6 +51,11 @@ public interface StoreOperator {
         return Optional.empty();
     }
 
+    /** Those of a state's traces on which these columns of its rows depend, or whether there is a row. */
+    default Map<String, Trace> behind(BitSet columns, Map<String, Trace> state) {
+        return state;
+    }
+
     /** Every weight is positive. A patch can make that of a part's row negative for a time, and such a row is not shown. */
     StoreRows rows(Map<String, Trace> state);
 

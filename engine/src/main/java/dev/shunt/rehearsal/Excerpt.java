@@ -96,8 +96,7 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
     }
 
     private static Dataflow rewrite(Dataflow dataflow, UnaryOperator<Expression> change) {
-        UnaryOperator<StoreInput> changed =
-                input -> new StoreInput(input.flow().rewrite(change), input.accumulators(), input.fill());
+        UnaryOperator<StoreInput> changed = input -> input.with(input.flow().rewrite(change));
         return new Dataflow(dataflow.stores().stream()
                 .map(store -> store instanceof Store.Derived derived
                         ? Stores.like(

@@ -20,6 +20,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** Two views of the same sales, of which one has to wait a stage for the totals that it looks up. */
 class SharedScansTest {
@@ -48,11 +50,25 @@ class SharedScansTest {
         assertThat(rowsReadByTheChange(Set.of(0))).isBetween(2L * SALES, SALES * 5L / 2);
     }
 
+    @ParameterizedTest(name = "level {0} reads {1} times")
+    @CsvSource({"5,2", "6,1"})
+    void groupsTakeTheirTotalsFromTheScanThatFindsTheirDistinctValues(int featureLevel, long scans) {
+        String added = """
+                CREATE MATERIALIZED VIEW reach AS
+                  SELECT town + amount AS k, count(*), count(DISTINCT shop) AS shops FROM sales JOIN shops USING (shop) GROUP BY 1;
+                """;
+        assertThat(rowsRead(new Planner(() -> featureLevel), added, List.of("reach"), Set.of()))
+                .isBetween(scans * SALES, scans * SALES + SALES / 2);
+    }
+
     private static long rowsReadByTheChange(Set<Integer> paced) {
-        var planner = new Planner();
+        return rowsRead(new Planner(), ADDED, List.of("by_size", "by_refund"), paced);
+    }
+
+    private static long rowsRead(Planner planner, String added, List<String> views, Set<Integer> paced) {
         Plan first = planner.plan(GraphVersion.EMPTY, List.of(new SourceFile("graph.sql", LIVE)), OPTIONS, 1);
         Plan change = planner.plan(
-                first.next(), List.of(new SourceFile("graph.sql", LIVE + ADDED)), OPTIONS, first.nextFreeNumber());
+                first.next(), List.of(new SourceFile("graph.sql", LIVE + added)), OPTIONS, first.nextFreeNumber());
         try (EngineRig rig = EngineRig.inMemory(2, 3, 1)) {
             rig.fill(first.transition(), Long.MAX_VALUE);
             var tables = first.next().catalog().tables();
@@ -67,7 +83,7 @@ class SharedScansTest {
                 rig.finishComputing();
             }
             long read = rig.rowsRead() - before;
-            for (String view : List.of("by_size", "by_refund")) {
+            for (String view : views) {
                 var query = (BoundStatement.Query) StatementBinder.bind(
                         "SELECT sum(count) FROM " + view, change.next().catalog(), List.of());
                 try (Snapshot snapshot = rig.snapshot(change.next().catalog())) {

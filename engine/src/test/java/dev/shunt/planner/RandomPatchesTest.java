@@ -3,17 +3,25 @@ package dev.shunt.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreInput;
+import dev.shunt.planner.wiring.Exclusions;
 import dev.shunt.testing.Postgres;
 import dev.shunt.testing.RandomSizes;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
@@ -22,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  */
 class RandomPatchesTest {
     private static final int EDITS = 5;
+    private static final Map<String, Integer> WAYS = new ConcurrentSkipListMap<>();
     private static final String TABLES = """
             CREATE TABLE shops (id INT PRIMARY KEY, a INT, b INT);
             CREATE TABLE orders (id INT PRIMARY KEY, shop INT, a INT, b INT, c INT, d INT);
@@ -40,12 +49,14 @@ class RandomPatchesTest {
             """
             SELECT o.shop, sum(p.n) AS n FROM (SELECT order_id + 0 AS order_id, price, count(*) AS n FROM noted GROUP BY 1, 2) p
             JOIN open o ON o.id = p.order_id GROUP BY o.shop""",
+            "SELECT shop, count(DISTINCT price * kind) AS prices, sum(price * kind) AS total, count(*) AS n FROM sold GROUP BY shop",
             "SELECT o.id, o.kind, v.total FROM open o LEFT JOIN v0 v ON v.order_id = o.id");
 
     private final List<String> ofOrders = new ArrayList<>(List.of("o.a <> 0"));
     private final List<String> ofNotes = new ArrayList<>();
     private String kind = "CASE WHEN o.b < 10 THEN 1 ELSE 2 END";
     private Random random = new Random(1);
+    private Planner planner = new Planner();
 
     static IntStream seeds() {
         int first = Integer.getInteger("fuzz.first", 1);
@@ -70,6 +81,7 @@ class RandomPatchesTest {
                 } while (random.nextInt(4) == 0);
                 String moment = "in edit %d, to %s %s %s".formatted(link, ofOrders, ofNotes, kind);
                 Plan plan = rig.begin(graph(views), random.nextInt(3) == 0 ? PlannerRig.RETAINING : PlannerRig.USUAL);
+                reached(plan).forEach(way -> WAYS.merge(way, 1, Integer::sum));
                 for (int epoch = random.nextInt(12); epoch > 0; epoch--) {
                     if (random.nextInt(15) == 0) {
                         rig.missedEpoch(writes(300, 3), 40);
@@ -90,6 +102,38 @@ class RandomPatchesTest {
         }
     }
 
+    private static Stream<String> reached(Plan plan) {
+        return plan.transition().stores().stream()
+                .flatMap(store -> store instanceof Store.Derived derived
+                        ? derived.inputs().stream().map(input -> wayOf(derived, input))
+                        : Stream.empty())
+                .filter(way -> !way.isEmpty())
+                .distinct();
+    }
+
+    private static String wayOf(Store.Derived store, StoreInput input) {
+        if (input.follows().isPresent()) {
+            return store.forkOf().isPresent() ? "a second backfill of a fork" : "a second backfill";
+        }
+        boolean excludes = store instanceof Store.Index
+                && input.flow().columns().size() == store.keyColumns().size()
+                && store.partitionWidth() < store.keyColumns().size()
+                && Exclusions.areFedBy(input.flow());
+        return !excludes
+                ? ""
+                : store.forkOf().isPresent()
+                        ? "forked exclusions"
+                        : input.fill().isPresent() ? "new exclusions" : "live exclusions";
+    }
+
+    @AfterAll
+    static void showWays() {
+        System.out.println("Plans that had " + WAYS);
+        if (!WAYS.isEmpty()) {
+            assertThat(WAYS).containsKeys("new exclusions", "live exclusions");
+        }
+    }
+
     /** The random edits are these, so they take the way that this shows. */
     @Test
     void aPatchOfFewOrdersDoesNotScanTheirItems() throws SQLException {
@@ -107,11 +151,42 @@ class RandomPatchesTest {
                 rig.fill();
                 assertThat(rig.rowsTouched() - before)
                         .as("scans of the items would take over 12 for each")
-                        .isLessThan(6L * items);
+                        .isLessThan(5L * items / 2);
                 rig.swap(plan);
                 rig.verify("after " + ofOrders + kind);
             }
         }
+    }
+
+    @ParameterizedTest(name = "level {0}")
+    @CsvSource({"5,false", "6,true"})
+    void aNewConditionKeepsOnlyTheKeysThatFailIt(int featureLevel, boolean excludes) throws SQLException {
+        planner = new Planner(() -> featureLevel);
+        List<Integer> views = List.of(0, 3, 4);
+        int items = 4_000;
+        try (Connection postgres = Postgres.shared().freshDatabase();
+                PlannerRig rig = start(postgres, views, items)) {
+            long before = rig.derivedRows();
+            ofOrders.add("o.d <> 7");
+            migrate(rig, views);
+            assertThat(rig.derivedRows() - before < items / 20).isEqualTo(excludes);
+
+            Plan again = rig.begin(graph(views), PlannerRig.USUAL);
+            assertThat(again.transition()).isEqualTo(rig.live().dataflow());
+            rig.cancel();
+
+            ofOrders.remove("o.d <> 7");
+            migrate(rig, views);
+            assertThat(rig.derivedRows()).isEqualTo(before);
+        }
+    }
+
+    private void migrate(PlannerRig rig, List<Integer> views) throws SQLException {
+        Plan plan = rig.begin(graph(views), PlannerRig.USUAL);
+        rig.fill();
+        rig.swap(plan);
+        rig.epoch(List.of(), 0);
+        rig.verify("after " + ofOrders);
     }
 
     @Test
@@ -133,7 +208,7 @@ class RandomPatchesTest {
 
     private PlannerRig start(Connection postgres, List<Integer> views, int items) throws SQLException {
         Postgres.execute(postgres, TABLES);
-        var rig = new PlannerRig(postgres, List.of(new SourceFile("tables.sql", TABLES)));
+        var rig = new PlannerRig(postgres, List.of(new SourceFile("tables.sql", TABLES)), planner);
         rig.epoch(writes(items, items), 0);
         Plan plan = rig.begin(graph(views), PlannerRig.USUAL);
         rig.fill();

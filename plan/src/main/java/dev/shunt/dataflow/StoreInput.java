@@ -1,6 +1,8 @@
 package dev.shunt.dataflow;
 
+import dev.shunt.value.Since;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
 
 /**
@@ -10,5 +12,19 @@ import java.util.OptionalInt;
  *     others are left alone. Empty for other stores
  * @param fill present while the rows that the source already had are still owed. The store's backfill computes
  *     them from a snapshot. Inputs that name the same fill have the same source and share one scan
+ * @param follows true if that fill is no part of the store's first backfill, but of a second. Groups then take their totals from the scan
+ *     that finds their distinct values, and count those afterwards
  */
-public record StoreInput(Flow flow, List<Integer> accumulators, OptionalInt fill) {}
+public record StoreInput(
+        Flow flow,
+        List<Integer> accumulators,
+        OptionalInt fill,
+        @Since(6) Optional<Boolean> follows) {
+    public StoreInput(Flow flow, List<Integer> accumulators, OptionalInt fill) {
+        this(flow, accumulators, fill, Optional.empty());
+    }
+
+    public StoreInput with(Flow other) {
+        return new StoreInput(other, accumulators, fill, follows);
+    }
+}

@@ -67,7 +67,7 @@ public record SideBySide(Catalog catalog, Dataflow dataflow) {
                 return store;
             }
             List<StoreInput> inputs = derived.inputs().stream()
-                    .map(input -> new StoreInput(flow(input.flow()), input.accumulators(), input.fill()))
+                    .map(input -> input.with(flow(input.flow())))
                     .toList();
             return Stores.like((Store.Derived) to.get(store.id()), store.id(), inputs, Optional.empty());
         }

@@ -16,6 +16,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** What one pass gives on one shard, for any range of its source's keys. Any threads may read it. */
@@ -48,7 +49,9 @@ sealed interface PassRows {
                         node.store(),
                         node.operator(),
                         snapshot.before().get(id),
-                        snapshot.now().get(id))));
+                        snapshot.now().get(id),
+                        Optional.of(scanned.columnsOf(id))
+                                .filter(_ -> !(scanned.source instanceof Source.FedValues)))));
         long unshared = stores.values().stream()
                 .mapToLong(StoreDifference::unsharedRows)
                 .sum();

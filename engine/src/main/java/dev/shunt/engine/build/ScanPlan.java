@@ -139,7 +139,7 @@ final class ScanPlan {
         RunningBackfill running = member.backfill;
         var places = new HashMap<PartShape, Integer>();
         for (StoreInput own : member.inputs().toList()) {
-            var input = new StoreInput(flows.get(readers.size()), own.accumulators(), own.fill());
+            var input = own.with(flows.get(readers.size()));
             var flow = new CompiledFlow(input, running.backfill.target().operator(), compiler);
             for (PartShape part : flow.parts()) {
                 if (places.putIfAbsent(part, targets.size()) == null) {

@@ -22,6 +22,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
@@ -41,14 +42,20 @@ final class StoreDifference {
     final Map<String, Trace> onlyBefore;
     final Map<String, Trace> onlyAfter;
 
-    StoreDifference(Store store, StoreOperator operator, Map<String, Trace> before, Map<String, Trace> after) {
+    /** @param columns if present, a difference in no more than other columns may go unnoticed */
+    StoreDifference(
+            Store store,
+            StoreOperator operator,
+            Map<String, Trace> before,
+            Map<String, Trace> after,
+            Optional<BitSet> columns) {
         this.store = store;
         this.operator = operator;
         stateBefore = before;
         this.before = operator.rows(before);
         this.after = operator.rows(after);
-        onlyBefore = without(before, after);
-        onlyAfter = without(after, before);
+        onlyBefore = without(columns.map(read -> operator.behind(read, before)).orElse(before), after);
+        onlyAfter = without(columns.map(read -> operator.behind(read, after)).orElse(after), before);
     }
 
     private static Map<String, Trace> without(Map<String, Trace> state, Map<String, Trace> other) {

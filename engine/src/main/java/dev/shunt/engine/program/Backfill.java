@@ -13,11 +13,13 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
- * All that one store is still owed. It is one stage of a migration, and its store gets it as a whole or not at all.
+ * All that one store is still owed, unless some of its inputs {@linkplain StoreInput#follows follow} in a second one.
+ * It is one stage of a migration, and its store gets it as a whole or not at all.
  *
  * <p>An input that has a fill is owed all of its source's rows. A <em>held</em> input has none, but reads what another backfill will
  * change, as below a patch. It stands still from the migration's start, and is owed all that its source has gained and lost since.
  *
+ * @param filled the fills that are its own
  * @param awaited the backfills that must be done before its sources are whole
  * @param origins of its store and of the forks that its held inputs read, or none if some of those are not kept fresh. Forks start equal to
  *     their origins whenever they are made. So when this starts, its store is forked anew, and the held inputs are owed only what the
@@ -27,6 +29,7 @@ import java.util.stream.Stream;
 public record Backfill(
         BackfillId id,
         StoreNode.Derived target,
+        Set<Integer> filled,
         Set<StoreInput> held,
         List<Pass> passes,
         Set<BackfillId> awaited,
@@ -44,7 +47,7 @@ public record Backfill(
     static List<Backfill> allOf(List<StoreNode> nodes) {
         var order = new BackfillOrder(nodes.stream().map(StoreNode::store).toList());
         return nodes.stream()
-                .flatMap(node -> order.debtOf(node.store().id()).stream().map(debt -> {
+                .flatMap(node -> order.debtsOf(node.store().id()).map(debt -> {
                     var target = (StoreNode.Derived) node;
                     List<Pass> passes = target.store().inputs().stream()
                             .filter(debt::includes)
@@ -54,10 +57,11 @@ public record Backfill(
                     return new Backfill(
                             debt.id(),
                             target,
+                            debt.fills(),
                             debt.held(),
                             passes,
                             debt.awaited(),
-                            order.originsFor(target.store()),
+                            order.originsFor(target.store(), debt),
                             false);
                 }))
                 .toList();
@@ -84,7 +88,8 @@ public record Backfill(
                 .map(pass -> new Pass(pass.source, false))
                 .distinct()
                 .toList();
-        return new Backfill(id, target, inputs().collect(Collectors.toSet()), differences, awaited, Map.of(), true);
+        return new Backfill(
+                id, target, filled, inputs().collect(Collectors.toSet()), differences, awaited, Map.of(), true);
     }
 
     public Pass passOf(StoreInput input) {
@@ -97,7 +102,7 @@ public record Backfill(
 
     /** Whether the input's changes reach the store only through this backfill. */
     public boolean owes(StoreInput input) {
-        return input.fill().isPresent() || held.contains(input);
+        return input.fill().isPresent() ? filled.contains(input.fill().getAsInt()) : held.contains(input);
     }
 
     public Stream<StoreInput> inputs() {

@@ -28,14 +28,17 @@ import java.util.stream.Stream;
  */
 final class BackfillOrder {
     /** As in a {@link Backfill}. */
-    record Debt(BackfillId id, Set<StoreInput> held, Set<BackfillId> awaited) {
+    record Debt(BackfillId id, Set<Integer> fills, Set<StoreInput> held, Set<BackfillId> awaited) {
         boolean includes(StoreInput input) {
-            return input.fill().isPresent() || held.contains(input);
+            return input.fill().isPresent() ? fills.contains(input.fill().getAsInt()) : held.contains(input);
         }
     }
 
     private final Map<StoreId, Store> stores = new HashMap<>();
     private final Map<StoreId, Debt> debts = new LinkedHashMap<>();
+
+    /** The second debts, of the inputs that {@linkplain StoreInput#follows follow}. Each awaits its store's first. */
+    private final Map<StoreId, Debt> sequels = new HashMap<>();
 
     BackfillOrder(List<Store> all) {
         for (Store store : all) {
@@ -47,15 +50,19 @@ final class BackfillOrder {
         }
     }
 
-    Optional<Debt> debtOf(StoreId store) {
-        return Optional.ofNullable(debts.get(store));
+    /** In their order. */
+    Stream<Debt> debtsOf(StoreId store) {
+        return Stream.concat(Stream.ofNullable(debts.get(store)), Stream.ofNullable(sequels.get(store)));
     }
 
     /** As {@link Backfill#origins} has them. */
-    Map<StoreId, StoreId> originsFor(Store.Derived store) {
+    Map<StoreId, StoreId> originsFor(Store.Derived store, Debt debt) {
+        if (!debt.id.equals(debts.get(store.id()).id)) {
+            return Map.of();
+        }
         var origins = new HashMap<StoreId, Optional<StoreId>>();
         origins.put(store.id(), freshOriginOf(store));
-        for (StoreInput input : debts.get(store.id()).held) {
+        for (StoreInput input : debt.held) {
             forEachStoreRead(input.flow(), (read, accumulators) -> {
                 if (isOwed(read, accumulators)) {
                     origins.put(read, freshOriginOf((Store.Derived) stores.get(read)));
@@ -101,41 +108,55 @@ final class BackfillOrder {
     }
 
     List<BackfillId> ids() {
-        return debts.values().stream().map(Debt::id).toList();
+        return debts.keySet().stream().flatMap(this::debtsOf).map(Debt::id).toList();
     }
 
     private void add(Store.Derived store) {
+        Map<Boolean, List<StoreInput>> follow = store.inputs().stream()
+                .collect(Collectors.partitioningBy(
+                        input -> input.fill().isPresent() && input.follows().orElse(false)));
+        boolean hasTwo = !follow.get(true).isEmpty()
+                && follow.get(false).stream().anyMatch(input -> input.fill().isPresent());
+        debtFor(store, hasTwo ? follow.get(false) : store.inputs()).ifPresent(debt -> debts.put(store.id(), debt));
+        if (hasTwo) {
+            Debt sequel = debtFor(store, follow.get(true)).orElseThrow();
+            sequel.awaited.add(debts.get(store.id()).id);
+            sequels.put(store.id(), sequel);
+        }
+    }
+
+    private Optional<Debt> debtFor(Store.Derived store, List<StoreInput> inputs) {
         var awaited = new HashSet<BackfillId>();
         var held = new HashSet<StoreInput>();
-        for (StoreInput input : store.inputs()) {
+        for (StoreInput input : inputs) {
             if (input.flow().source().stores().noneMatch(debts::containsKey)) {
                 continue;
             }
             forEachStoreRead(input.flow(), (read, accumulators) -> {
                 if (isOwed(read, accumulators)) {
-                    awaited.add(debts.get(read).id);
+                    awaited.add(sequels.getOrDefault(read, debts.get(read)).id);
                     if (input.fill().isEmpty()) {
                         held.add(input);
                     }
                 }
             });
         }
-        OptionalInt own = store.inputs().stream()
-                .flatMapToInt(input -> input.fill().stream())
-                .min();
+        OptionalInt own =
+                inputs.stream().flatMapToInt(input -> input.fill().stream()).min();
         OptionalInt fill = own.isPresent()
                 ? own
                 : awaited.stream().mapToInt(BackfillId::fill).min();
         if (fill.isEmpty()) {
-            return;
+            return Optional.empty();
         }
         // An operator may read the rows that it is given. No epoch has the time for that, so a fork stands still
-        // altogether, and gets
-        // them in the background.
+        // altogether, and gets them in the background.
         if (store.forkOf().isPresent()) {
-            liveInputs(store).forEach(held::add);
+            inputs.stream().filter(input -> input.fill().isEmpty()).forEach(held::add);
         }
-        debts.put(store.id(), new Debt(new BackfillId(store.id().number(), fill.getAsInt()), held, awaited));
+        Set<Integer> fills =
+                inputs.stream().flatMap(input -> input.fill().stream().boxed()).collect(Collectors.toSet());
+        return Optional.of(new Debt(new BackfillId(store.id().number(), fill.getAsInt()), fills, held, awaited));
     }
 
     /** Whether a backfill changes what a reader of these accumulators sees. Only groups have several parts. */
@@ -144,7 +165,7 @@ final class BackfillOrder {
                 && (!(stores.get(store) instanceof Store.Groups groups)
                         || groups.inputs().stream()
                                 .anyMatch(input -> !Collections.disjoint(input.accumulators(), accumulators)
-                                        && debts.get(store).includes(input)));
+                                        && debtsOf(store).anyMatch(debt -> debt.includes(input))));
     }
 
     private void forEachStoreRead(Flow flow, BiConsumer<StoreId, List<Integer>> action) {

@@ -16,7 +16,7 @@ final class BoundHomes {
             return store;
         }
         List<StoreInput> inputs = derived.inputs().stream()
-                .map(input -> new StoreInput(bind(input.flow(), shardCount), input.accumulators(), input.fill()))
+                .map(input -> input.with(bind(input.flow(), shardCount)))
                 .toList();
         return switch (derived) {
             case Store.Groups old ->

@@ -20,6 +20,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 
@@ -65,7 +66,7 @@ public final class ProgramCompiler {
 
     private record SharedPass(SharedLookups.Kinship kinship, int level, boolean owed) {}
 
-    private record InletName(int store, String part, boolean owed) {}
+    private record InletName(int store, String part, Optional<BackfillId> owedBy) {}
 
     public ProgramCompiler(int shardCount, Sizes sizes) {
         this.shardCount = shardCount;
@@ -89,8 +90,10 @@ public final class ProgramCompiler {
         dataflow.stores().forEach(compilation::addStore);
         List<StoreNode> nodes = List.copyOf(compilation.nodes.values());
         List<Backfill> backfills = Backfill.allOf(nodes);
-        backfills.forEach(
-                backfill -> compilation.backfills.put(backfill.target().index(), backfill));
+        backfills.forEach(backfill -> compilation
+                .backfills
+                .computeIfAbsent(backfill.store(), _ -> new ArrayList<>())
+                .add(backfill));
         compilation.passes().forEach(compilation::addSource);
         var program = new Program(
                 nodes,
@@ -109,7 +112,7 @@ public final class ProgramCompiler {
         private final Map<List<Reader>, CompiledSource> sources = new HashMap<>();
         private final Map<StoreId, StoreNode> nodes = new LinkedHashMap<>();
         private final Map<Source, List<Reader>> readers = new LinkedHashMap<>();
-        private final Map<Integer, Backfill> backfills = new HashMap<>();
+        private final Map<StoreId, List<Backfill>> backfills = new HashMap<>();
         private final Map<InletName, Inlet> inlets = new LinkedHashMap<>();
         private final List<Program.Level> levels = new ArrayList<>(List.of(emptyLevel()));
 
@@ -186,8 +189,14 @@ public final class ProgramCompiler {
         }
 
         private boolean isOwed(Reader reader) {
-            Backfill backfill = backfills.get(node(reader.target.bound.id()).index());
-            return backfill != null && backfill.owes(reader.input());
+            return owing(reader).isPresent();
+        }
+
+        private Optional<BackfillId> owing(Reader reader) {
+            return backfills.getOrDefault(reader.target.bound.id(), List.of()).stream()
+                    .filter(backfill -> backfill.owes(reader.input()))
+                    .map(Backfill::id)
+                    .findFirst();
         }
 
         void addSource(List<Reader> its) {
@@ -221,10 +230,7 @@ public final class ProgramCompiler {
             var flows = new ArrayList<CompiledFlow>();
             for (Reader reader : its) {
                 StoreInput input = reader.input();
-                flows.add(new CompiledFlow(
-                        new StoreInput(united.get(flows.size()), input.accumulators(), input.fill()),
-                        reader.target.operator,
-                        expressions));
+                flows.add(new CompiledFlow(input.with(united.get(flows.size())), reader.target.operator, expressions));
             }
             boolean isJoin = !(source instanceof Source.Stored || source instanceof Source.FedValues);
             return new CompiledSource(source, read, flows, isJoin ? compileJoin(source, columnsOf(flows)) : null);
@@ -246,8 +252,7 @@ public final class ProgramCompiler {
 
         private SourceNode.InputNode connect(Reader reader, CompiledFlow flow) {
             var target = (StoreNode.Derived) nodes.get(reader.target.bound.id());
-            Backfill backfill = backfills.get(target.index());
-            boolean owed = backfill != null && backfill.owes(reader.input());
+            Optional<BackfillId> owed = owing(reader);
             List<Inlet> its = flow.parts().stream()
                     .map(part -> inlets.computeIfAbsent(
                             new InletName(target.index(), part.name(), owed),

@@ -6,6 +6,7 @@ import dev.shunt.operator.group.FedValues;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /** One source and all the inputs that read it, so that its changes are found once. */
 public record SourceNode(Origin origin, List<InputNode> inputs) {
@@ -20,5 +21,6 @@ public record SourceNode(Origin origin, List<InputNode> inputs) {
     }
 
     /** @param inlets one for each of the batches that the compiled input makes */
-    public record InputNode(StoreNode.Derived target, boolean owed, CompiledFlow flow, List<Inlet> inlets) {}
+    public record InputNode(
+            StoreNode.Derived target, Optional<BackfillId> owedBy, CompiledFlow flow, List<Inlet> inlets) {}
 }

@@ -277,8 +277,13 @@ public final class ShardBackfill {
         record(RANGES_SAVED);
     }
 
-    void buffer(Map<String, Trace> changes, WorkContext work) {
+    /** Takes an epoch's changes of the inputs that it owes, and returns the ones that the store is to apply now. */
+    Map<String, Trace> admit(Map<String, Trace> changes, WorkContext work) {
+        if (changes.isEmpty() || phase == Phase.ATTACHED) {
+            return changes;
+        }
         state.put(buffer, StoreOperator.sum(state.traces(buffer), changes, work));
+        return Map.of();
     }
 
     /** Returns how many rows the store has gained. */

@@ -10,10 +10,11 @@ import dev.shunt.engine.program.StoreNode;
 import dev.shunt.storage.ShardState;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.Space;
-import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -23,8 +24,10 @@ public final class ShardBackfills {
     private final ShardId shard;
     private final ShardState state;
 
-    /** By their stores' {@link StoreNode#index indexes}. */
-    private final Map<Integer, ShardBackfill> backfills = new TreeMap<>();
+    /** In the program's order. */
+    private final Map<BackfillId, ShardBackfill> backfills = new LinkedHashMap<>();
+
+    private final Map<StoreId, List<ShardBackfill>> byStore = new HashMap<>();
 
     ShardBackfills(ShardId shard, ShardState state) {
         this.shard = shard;
@@ -33,9 +36,9 @@ public final class ShardBackfills {
 
     /** Once the stores' own spaces are those of the program. */
     void adopt(Program program) {
-        var known = new HashMap<BackfillId, ShardBackfill>();
-        backfills.values().forEach(own -> known.put(own.id(), own));
+        var known = new HashMap<>(backfills);
         backfills.clear();
+        byStore.clear();
         long cohort = program.backfills().stream()
                 .map(Backfill::id)
                 .filter(id -> state.note(ShardBackfill.home(id)).isEmpty())
@@ -46,7 +49,8 @@ public final class ShardBackfills {
         for (Backfill backfill : program.backfills()) {
             ShardBackfill own = known.computeIfAbsent(backfill.id(), _ -> new ShardBackfill(backfill, state, cohort));
             own.recompiled(backfill);
-            backfills.put(backfill.target().index(), own);
+            backfills.put(backfill.id(), own);
+            byStore.computeIfAbsent(backfill.store(), _ -> new ArrayList<>()).add(own);
             wanted.addAll(own.spaces());
         }
         state.heldSpaces().stream()
@@ -57,7 +61,11 @@ public final class ShardBackfills {
 
     /** Backfills start and are attached on all shards at once, so any shard can answer for all. */
     public ShardBackfill of(Backfill backfill) {
-        return backfills.get(backfill.target().index());
+        return backfills.get(backfill.id());
+    }
+
+    List<ShardBackfill> of(StoreNode store) {
+        return byStore.getOrDefault(store.store().id(), List.of());
     }
 
     /**
@@ -73,7 +81,8 @@ public final class ShardBackfills {
             if (step.attaching().contains(id)) {
                 ShardGuard.runUntimed(
                         List.of(new StoreId(id.store())),
-                        () -> attached.put(id.store(), own.attach(step.builder().result(id, shard), work)));
+                        () -> attached.merge(
+                                id.store(), own.attach(step.builder().result(id, shard), work), Long::sum));
             } else if (own.phase() == ShardBackfill.Phase.RUNNING) {
                 step.builder().save(id, shard, own.saved()).ifPresent(own::save);
             }
@@ -92,18 +101,8 @@ public final class ShardBackfills {
         return attached;
     }
 
-    /** Whether the inputs that a store's backfill owes are to be given their changes. */
-    boolean wantsChanges(StoreNode.Derived store) {
-        return backfills.get(store.index()).takesChanges();
-    }
-
-    /** Takes an epoch's changes of those inputs, and returns the ones that the store is to apply now. */
-    Map<String, Trace> admit(StoreNode.Derived store, Map<String, Trace> arrived, WorkContext work) {
-        ShardBackfill own = backfills.get(store.index());
-        if (arrived.isEmpty() || own.phase() == ShardBackfill.Phase.ATTACHED) {
-            return arrived;
-        }
-        own.buffer(arrived, work);
-        return Map.of();
+    /** Whether the inputs that a backfill owes are to be given their changes. */
+    boolean wantsChanges(BackfillId id) {
+        return backfills.get(id).takesChanges();
     }
 }

@@ -8,6 +8,7 @@ import dev.shunt.engine.exchange.Inbox;
 import dev.shunt.engine.exchange.ShardOutput;
 import dev.shunt.engine.exchange.Shipment;
 import dev.shunt.engine.guard.ShardGuard;
+import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Inlet;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.SourceNode;
@@ -27,6 +28,7 @@ import java.util.BitSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
 
 /** One shard going through the levels of one epoch. Its methods are called one at a time. */
@@ -118,10 +120,9 @@ public final class ShardEpoch {
 
     private void maintain(StoreNode.Derived node, List<Inbox.Piece> pieces, WorkContext work) {
         guard.arriving(node.store().id());
-        Map<String, Trace> additions = addUp(pieces, false, work);
-        if (shard.backfilled.get(node.index())) {
-            backfills
-                    .admit(node, addUp(pieces, true, work), work)
+        Map<String, Trace> additions = addUp(pieces, Optional.empty(), work);
+        for (ShardBackfill backfill : backfills.of(node)) {
+            backfill.admit(addUp(pieces, Optional.of(backfill.id()), work), work)
                     .forEach((part, rows) -> additions.merge(part, rows, (live, owed) -> live.plus(owed, work)));
         }
         additions.values().removeIf(trace -> trace.runs().isEmpty());
@@ -136,11 +137,11 @@ public final class ShardEpoch {
     }
 
     /** The pieces of the inputs that are part of a backfill, or of the others, by the name of their part. */
-    private Map<String, Trace> addUp(List<Inbox.Piece> pieces, boolean owed, WorkContext work) {
+    private Map<String, Trace> addUp(List<Inbox.Piece> pieces, Optional<BackfillId> owedBy, WorkContext work) {
         var builders = new HashMap<String, TraceBuilder>();
         for (Inbox.Piece piece : pieces) {
             Inlet inlet = piece.inlet();
-            if (inlet.owed() == owed) {
+            if (inlet.owedBy().equals(owedBy)) {
                 WeightedBatch rows = piece.rows().get();
                 long longBytes = LongBytes.of(rows);
                 guard.expectRows(rows.size());
@@ -196,7 +197,8 @@ public final class ShardEpoch {
                 var inputs = new ArrayList<SourceNode.InputNode>();
                 var targets = new ArrayList<StoreId>();
                 for (SourceNode.InputNode input : source.inputs()) {
-                    if (!input.owed() || backfills.wantsChanges(input.target())) {
+                    if (input.owedBy().isEmpty()
+                            || backfills.wantsChanges(input.owedBy().get())) {
                         inputs.add(input);
                         targets.add(input.target().store().id());
                     }

@@ -73,6 +73,15 @@ public final class GroupOperator implements StoreOperator {
     }
 
     @Override
+    public Map<String, Trace> behind(BitSet columns, Map<String, Trace> state) {
+        var read = (BitSet) columns.clone();
+        read.set(groups.keyWidth());
+        var kept = new TreeMap<>(state);
+        kept.keySet().removeIf(name -> !parts.named(name).hasAny(read));
+        return kept;
+    }
+
+    @Override
     public StoreRows rows(Map<String, Trace> state) {
         return GroupRows.of(parts, state);
     }

@@ -134,7 +134,7 @@ public final class Transition {
         live.circuit().stores().forEach(limits::admit);
         steps.forEach(step -> limits.admit(step.during()));
         limits.applyTo(meanwhile.circuit());
-        during = new Lowering(meanwhile.circuit(), running, reuse::nextNumber).dataflow();
+        during = new Lowering(meanwhile.circuit(), running, reuse::nextNumber, featureLevel).dataflow();
     }
 
     static Set<Part> rootsOf(Map<String, List<Edge>> readers, Collection<StoreId> checks, Circuit circuit) {

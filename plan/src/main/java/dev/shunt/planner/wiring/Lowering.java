@@ -29,6 +29,8 @@ public final class Lowering {
     /** Edges that have this in common get equal sources. */
     private record Pass(Input input, boolean fill) {}
 
+    private static final int LEVEL_OF_SECOND_BACKFILLS = 6;
+
     private final Circuit circuit;
     private final Set<Part> parts;
     private final IntSupplier numbers;
@@ -41,9 +43,10 @@ public final class Lowering {
     private final Map<Pass, List<Edge>> sharedLookups = new HashMap<>();
     private final Map<Pass, LookupSource> lookupSources = new HashMap<>();
     private final Map<Part, List<Edge>> edges;
+    private final UnitedLookups united;
 
     /** {@code parts} must hold all that they read. Fills take their numbers from {@code numbers}. */
-    public Lowering(Circuit circuit, Set<Part> parts, IntSupplier numbers) {
+    public Lowering(Circuit circuit, Set<Part> parts, IntSupplier numbers, int featureLevel) {
         this.circuit = circuit;
         this.parts = parts;
         this.numbers = numbers;
@@ -51,11 +54,17 @@ public final class Lowering {
                 .flatMap(store -> Part.of(store).stream())
                 .filter(parts::contains)
                 .toList();
-        edges = new UnitedLookups(circuit, all).edges();
+        united = new UnitedLookups(circuit, all, featureLevel >= LEVEL_OF_SECOND_BACKFILLS);
+        edges = united.edges();
         all.forEach(part -> edges.get(part).forEach(this::share));
         circuit.stores().stream()
                 .filter(store -> parts.contains(Part.first(store)))
                 .forEach(store -> lower(store.id()));
+    }
+
+    /** For what any feature level can run. */
+    public Lowering(Circuit circuit, Set<Part> parts, IntSupplier numbers) {
+        this(circuit, parts, numbers, 0);
     }
 
     private Lowering(Circuit lifted) {
@@ -65,6 +74,7 @@ public final class Lowering {
             throw new IllegalStateException("A reader has no fill");
         };
         edges = Map.of();
+        united = new UnitedLookups(lifted, List.of(), false);
         lifted.stores().forEach(store -> lowered.put(store.id(), store));
     }
 
@@ -149,7 +159,7 @@ public final class Lowering {
                                 rows,
                                 id,
                                 edges.get(Part.whole(id)).stream()
-                                        .map(edge -> input(edge, List.of()))
+                                        .map(edge -> input(id, edge, List.of()))
                                         .toList(),
                                 rows.forkOf());
                 });
@@ -181,17 +191,19 @@ public final class Lowering {
                         .toList(),
                 bundles.stream()
                         .map(bundle -> input(
-                                bundle.keys.withColumns(List.copyOf(bundle.values)), List.copyOf(bundle.accumulators)))
+                                groups.id(),
+                                bundle.keys.withColumns(List.copyOf(bundle.values)),
+                                List.copyOf(bundle.accumulators)))
                         .toList(),
                 groups.forkOf());
     }
 
-    private StoreInput input(Edge edge, List<Integer> accumulators) {
+    private StoreInput input(StoreId store, Edge edge, List<Integer> accumulators) {
         Flow flow = flow(edge, sharedColumns);
         OptionalInt fill = edge.fill()
                 ? OptionalInt.of(fills.computeIfAbsent(flow.source(), _ -> numbers.getAsInt()))
                 : OptionalInt.empty();
-        return new StoreInput(flow, accumulators, fill);
+        return new StoreInput(flow, accumulators, fill, Optional.of(true).filter(_ -> united.follows(edge, store)));
     }
 
     private Flow joined(SplitJoin split, Map<SplitJoin.Pairing, Map<Integer, Type>> shared) {

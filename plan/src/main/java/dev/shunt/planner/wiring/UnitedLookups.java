@@ -1,15 +1,18 @@
 package dev.shunt.planner.wiring;
 
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Home;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -31,7 +34,12 @@ final class UnitedLookups {
     private final Map<StoreId, List<Edge>> inputs = new HashMap<>();
     private final Map<StoreId, Set<StoreId>> unfinished = new HashMap<>();
 
-    UnitedLookups(Circuit circuit, List<Part> parts) {
+    private final Map<StoreId, Set<StoreId>> followed = new HashMap<>();
+    private final boolean mayFollow;
+
+    /** @param mayFollow whether a store may have a {@linkplain #follows second backfill} */
+    UnitedLookups(Circuit circuit, List<Part> parts, boolean mayFollow) {
+        this.mayFollow = mayFollow;
         this.circuit = circuit;
         this.parts = parts;
         parts.forEach(part ->
@@ -86,8 +94,42 @@ final class UnitedLookups {
                         root,
                         acrossStores,
                         acrossStores
-                                ? above(inputs.get(part.store()).stream().filter(Edge::fill))
+                                ? above(inputs.get(part.store()).stream()
+                                        .filter(Edge::fill)
+                                        .filter(other -> follows(edge, part.store()) || !follows(other, part.store())))
                                 : Set.of(part.store())));
+    }
+
+    /**
+     * Whether the edge fills groups from a store that is itself filled from the rows of their other edges, as the distinct values are that
+     * they count. Those others need not wait for it, and can then share that store's scan.
+     */
+    boolean follows(Edge edge, StoreId store) {
+        return mayFollow
+                && circuit.store(store) instanceof Store.Groups
+                && edge.fill()
+                && edge.input() instanceof Input.Scan(StoreId read)
+                && followed.computeIfAbsent(store, this::followedBy).contains(read);
+    }
+
+    private Set<StoreId> followedBy(StoreId store) {
+        Set<List<StoreId>> scanned = rowsFilling(store);
+        Set<StoreId> beside = inputs.get(store).stream()
+                .filter(Edge::fill)
+                .flatMap(edge -> edge.input() instanceof Input.Scan(StoreId read) ? Stream.of(read) : Stream.empty())
+                .filter(read -> !Collections.disjoint(rowsFilling(read), scanned))
+                .collect(Collectors.toSet());
+        Set<StoreId> awaited = above(inputs.get(store).stream()
+                .filter(edge ->
+                        !(edge.fill() && edge.input() instanceof Input.Scan(StoreId read) && beside.contains(read))));
+        return beside.stream().allMatch(read -> above(inputs.get(read).stream()).equals(awaited)) ? beside : Set.of();
+    }
+
+    private Set<List<StoreId>> rowsFilling(StoreId store) {
+        return inputs.get(store).stream()
+                .filter(edge -> edge.fill() && !edge.isConstant())
+                .map(edge -> edge.input().storesOfRows())
+                .collect(Collectors.toSet());
     }
 
     private Set<StoreId> above(Stream<Edge> edges) {
