@@ -34,7 +34,7 @@ class RandomPatchesTest {
     private static final String TABLES = """
             CREATE TABLE shops (id INT PRIMARY KEY, a INT, b INT);
             CREATE TABLE orders (id INT PRIMARY KEY, shop INT, a INT, b INT, c INT, d INT);
-            CREATE TABLE items (id INT PRIMARY KEY, order_id INT, price INT);
+            CREATE TABLE items (id INT PRIMARY KEY, order_id INT, price INT, size INT, age INT);
             CREATE TABLE notes (id INT PRIMARY KEY, a INT);
             """;
     private static final List<String> VIEWS = List.of(
@@ -45,7 +45,9 @@ class RandomPatchesTest {
             "SELECT price, count(*) AS n FROM items i WHERE NOT EXISTS (SELECT 1 FROM open o WHERE o.id = i.order_id) GROUP BY price",
             "SELECT s.shop, count(n.a) AS n, sum(s.price) AS total FROM sold s FULL JOIN notes n ON n.id = s.id GROUP BY s.shop",
             "SELECT id, rank() OVER (PARTITION BY shop ORDER BY price) AS place, kind FROM sold",
-            "SELECT l.id, o.kind FROM (SELECT DISTINCT ON (price) * FROM items ORDER BY price, id) l JOIN open o ON o.id = l.order_id",
+            """
+            SELECT o.kind, count(*) AS n, sum(CARRIED) AS total FROM (SELECT DISTINCT ON (id / 2) * FROM items ORDER BY id / 2, id) l
+            JOIN open o ON o.id = l.order_id GROUP BY o.kind""",
             """
             SELECT o.shop, sum(p.n) AS n FROM (SELECT order_id + 0 AS order_id, price, count(*) AS n FROM noted GROUP BY 1, 2) p
             JOIN open o ON o.id = p.order_id GROUP BY o.shop""",
@@ -55,6 +57,7 @@ class RandomPatchesTest {
     private final List<String> ofOrders = new ArrayList<>(List.of("o.a <> 0"));
     private final List<String> ofNotes = new ArrayList<>();
     private String kind = "CASE WHEN o.b < 10 THEN 1 ELSE 2 END";
+    private String carried = "1";
     private Random random = new Random(1);
     private Planner planner = new Planner();
 
@@ -79,7 +82,7 @@ class RandomPatchesTest {
                 do {
                     edit();
                 } while (random.nextInt(4) == 0);
-                String moment = "in edit %d, to %s %s %s".formatted(link, ofOrders, ofNotes, kind);
+                String moment = "in edit %d, to %s %s %s %s".formatted(link, ofOrders, ofNotes, kind, carried);
                 Plan plan = rig.begin(graph(views), random.nextInt(3) == 0 ? PlannerRig.RETAINING : PlannerRig.USUAL);
                 reached(plan).forEach(way -> WAYS.merge(way, 1, Integer::sum));
                 for (int epoch = random.nextInt(12); epoch > 0; epoch--) {
@@ -92,6 +95,7 @@ class RandomPatchesTest {
                 rig.fill();
                 rig.verify("before the swap " + moment);
                 rig.swap(plan);
+                rig.epoch(List.of(), 0);
                 rig.verify("after the swap " + moment);
                 rig.epoch(writes(300, 30), 0);
                 rig.verify("after more writes " + moment);
@@ -114,6 +118,11 @@ class RandomPatchesTest {
     private static String wayOf(Store.Derived store, StoreInput input) {
         if (input.follows().isPresent()) {
             return store.forkOf().isPresent() ? "a second backfill of a fork" : "a second backfill";
+        }
+        if (store instanceof Store.Index index
+                && index.mostListed().isPresent()
+                && store.forkOf().isPresent()) {
+            return "forked referrers";
         }
         boolean excludes = store instanceof Store.Index
                 && input.flow().columns().size() == store.keyColumns().size()
@@ -153,6 +162,7 @@ class RandomPatchesTest {
                         .as("scans of the items would take over 12 for each")
                         .isLessThan(5L * items / 2);
                 rig.swap(plan);
+                rig.epoch(List.of(), 0);
                 rig.verify("after " + ofOrders + kind);
             }
         }
@@ -181,6 +191,28 @@ class RandomPatchesTest {
         }
     }
 
+    @Test
+    void demandReferrersAndCopiesOutlastAnIndexThatIsWidened() throws SQLException {
+        List<Integer> views = List.of(7);
+        int items = 4_000;
+        try (Connection postgres = Postgres.shared().freshDatabase();
+                PlannerRig rig = start(postgres, views, items)) {
+            carried = "size";
+            Plan plan = rig.begin(graph(views), PlannerRig.USUAL);
+            rig.epoch(writes(items, 30), 0);
+            long written = rig.fill().rowsWrittenByStore().values().stream()
+                    .mapToLong(Long::longValue)
+                    .sum();
+            assertThat(reached(plan)).contains("forked referrers");
+            assertThat(written)
+                    .as("a ranking of all items, and an index of half")
+                    .isLessThan(items * 17L / 10);
+            rig.swap(plan);
+            rig.epoch(writes(items, 300), 0);
+            rig.verify("after more writes");
+        }
+    }
+
     private void migrate(PlannerRig rig, List<Integer> views) throws SQLException {
         Plan plan = rig.begin(graph(views), PlannerRig.USUAL);
         rig.fill();
@@ -202,6 +234,7 @@ class RandomPatchesTest {
                     .as("a scan of the items would take over 2 for each")
                     .isLessThan(3L * items / 2);
             rig.swap(plan);
+            rig.epoch(List.of(), 0);
             rig.verify("after the patch");
         }
     }
@@ -219,7 +252,8 @@ class RandomPatchesTest {
     private void edit() {
         boolean notes = random.nextInt(5) == 0;
         List<String> conditions = notes ? ofNotes : ofOrders;
-        switch (random.nextInt(6)) {
+        switch (random.nextInt(7)) {
+            case 2 -> carried = pick("price", "size", "age", "size + age");
             case 0 ->
                 kind = "CASE WHEN o.%s < %d THEN 1 ELSE 2 END".formatted(pick("b", "b", "c"), random.nextInt(9, 13));
             case 1 -> conditions.removeIf(_ -> random.nextBoolean());
@@ -248,7 +282,8 @@ class RandomPatchesTest {
                 TABLES
                         + staging
                         + views.stream()
-                                .map(view -> "CREATE MATERIALIZED VIEW v%d AS %s;\n".formatted(view, VIEWS.get(view)))
+                                .map(view -> "CREATE MATERIALIZED VIEW v%d AS %s;\n"
+                                        .formatted(view, VIEWS.get(view).replace("CARRIED", carried)))
                                 .collect(Collectors.joining())));
     }
 
@@ -261,7 +296,7 @@ class RandomPatchesTest {
         var writes = new ArrayList<PlannerRig.Write>();
         replace(writes, "shops", items / 12, count, 100, 100);
         replace(writes, "orders", items / 4, count, items / 12, 100, 100, 100, 100);
-        replace(writes, "items", items, count, items / 4, 30);
+        replace(writes, "items", items, count, items / 4, 30, 9, 9);
         replace(writes, "notes", items, count, 100);
         return writes;
     }

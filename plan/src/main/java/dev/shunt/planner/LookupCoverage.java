@@ -9,6 +9,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Home;
 import dev.shunt.planner.wiring.ForeignKey;
 import dev.shunt.planner.wiring.Lookup;
+import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Truth;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -96,7 +97,28 @@ final class LookupCoverage {
                 .or(() -> unless(copiesAll(store, key), "looks up a copy that does not have all it refers to"));
     }
 
-    private boolean listsAll(Store referrers, Key key) {
+    /**
+     * While an index is built again with more columns, forks of its demand and referrers are fed from the narrower one. That the two have the
+     * same rows does not show in a dataflow. The forks are held to the wider one in the dataflow that follows the swap.
+     */
+    private Key asFedTo(Store store, Key key, int keyAt) {
+        return store.forkOf().isPresent()
+                        && soleFlowInto(store).orElse(null) instanceof Flow flow
+                        && flow.source() instanceof Source.Stored(StoreId fed)
+                        && stores.get(store.forkOf().get()) instanceof Store origin
+                        && soleFlowInto(origin).equals(Optional.of(flow))
+                        && stores.get(key.host) instanceof Store.Index wider
+                        && wider.forkOf().isEmpty()
+                        && !fed.equals(key.host)
+                        && stores.get(fed) instanceof Store.Index narrower
+                        && Stores.sameShape(narrower, wider)
+                        && flow.columns().size() >= keyAt + key.parts.size()
+                ? new Key(fed, flow.columns().subList(keyAt, keyAt + key.parts.size()))
+                : key;
+    }
+
+    private boolean listsAll(Store referrers, Key wanted) {
+        Key key = asFedTo(referrers, wanted, 1);
         int width = 1 + key.parts.size();
         return isKeyedByHome(referrers, width)
                 && soleFlowInto(referrers)
@@ -156,7 +178,8 @@ final class LookupCoverage {
                                 && isOfDemand.test(target.key().get(i), i));
     }
 
-    private boolean countsAll(Store demand, Key key) {
+    private boolean countsAll(Store demand, Key wanted) {
+        Key key = asFedTo(demand, wanted, 0);
         return demand instanceof Store.Groups groups
                 && groups.keyWidth() == key.parts.size() + 1
                 && soleFlowInto(demand)

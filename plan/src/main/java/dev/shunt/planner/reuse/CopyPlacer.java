@@ -26,13 +26,14 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * Finds the copies, demand and referrers through which edges reach rows on other shards. Each is a live one if it can be, a
- * fork of a live one if it follows a fork, and otherwise new. A column that the live copies lack goes into one more copy, which
+ * fork of a live one if it follows a fork or a widened index, and otherwise new. A column that the live copies lack goes into one more copy, which
  * is filled from the live demand, so that none of the rows that refer to it is read.
  *
  * <p>Safety: none of these stores has a filter that an edit could change. So a fork of one is never owed rows: it is the live
@@ -70,6 +71,11 @@ final class CopyPlacer {
     private final Set<Copy.Family> replaced;
     private final Circuit known;
     private final Map<StoreId, Added> added = new LinkedHashMap<>();
+    private final LiveKeys keys;
+
+    /** What feeds the forks of demand and referrers while their widened host is being built. */
+    private final Map<StoreId, Edge> untilSwap = new HashMap<>();
+
     private final Map<Demand, StoreId> demands = new HashMap<>();
     private final Map<ForeignKey, StoreId> referrers = new HashMap<>();
     private final Map<Forked, Copy> forks = new HashMap<>();
@@ -89,17 +95,19 @@ final class CopyPlacer {
     /**
      * @param distrusted live stores that get no new reader
      * @param replaced the families in which one new copy is to take the place of the live ones. It gains those found to need that
-     * @param mayExclude whether it may add {@link Exclusions}
+     * @param featureLevel the cluster's
      */
-    CopyPlacer(ReuseState reuse, Set<StoreId> distrusted, Set<Copy.Family> replaced, boolean mayExclude) {
+    CopyPlacer(ReuseState reuse, Set<StoreId> distrusted, Set<Copy.Family> replaced, int featureLevel) {
         this.reuse = reuse;
+        keys = new LiveKeys(reuse, featureLevel);
         this.live = reuse.live().copies();
         this.distrusted = distrusted;
         this.replaced = replaced;
         known = reuse.circuit().copy();
         live.stored().stores().stream().filter(store -> live.has(store.id())).forEach(known::put);
         reuse.steps().values().stream()
-                .filter(step -> mayExclude && step.method().forks())
+                .filter(step -> featureLevel >= Exclusions.FEATURE_LEVEL
+                        && step.method().forks())
                 .flatMap(step -> step.during().stream())
                 .filter(edge -> edge.fill() && !edge.input().lookups().isEmpty())
                 .forEach(edge -> narrowing.addAll(new RemoteConditions(edge, known).failed()));
@@ -108,7 +116,8 @@ final class CopyPlacer {
     /** Whether live stores, with no new one, lead to all that the edge looks up. */
     static boolean needsNothingNew(Edge edge, UnaryOperator<StoreId> toLive, ReuseState reuse) {
         StoredCopies live = reuse.live().copies();
-        Edge rest = new RemoteConditions(edge, reuse.circuit()).through(new LiveExclusions(live, toLive));
+        Edge rest = new RemoteConditions(edge, reuse.circuit())
+                .through(new LiveExclusions(live, key -> key.of(toLive.apply(key.host()))));
         return new RemoteReads(rest, reuse.circuit()).requests().stream().allMatch(request -> {
             Copy.Family family = request.family().map(toLive);
             List<Copy> copies = live.copiesOf(family);
@@ -129,7 +138,7 @@ final class CopyPlacer {
             @Override
             public List<Exclusions.Condition> conditionsOf(ForeignKey key) {
                 return Stream.concat(
-                                new LiveExclusions(live, reuse::original).conditionsOf(key).stream(),
+                                new LiveExclusions(live, keys::originOf).conditionsOf(key).stream(),
                                 narrowing.stream()
                                         .filter(each -> each.foreignKey().equals(key)))
                         .distinct()
@@ -177,7 +186,9 @@ final class CopyPlacer {
 
     Edge edgeUntilSwapInto(StoreId id) {
         Added own = added.get(id);
-        return edgeInto(id).withFill(own.store.forkOf().isEmpty() && reuse.owesRows(own.key.host()));
+        return untilSwap
+                .getOrDefault(id, edgeInto(id))
+                .withFill(own.store.forkOf().isEmpty() && reuse.owesRows(own.key.host()));
     }
 
     /** Whether an edge of the transition has no fill, though it has rows to give. */
@@ -208,7 +219,7 @@ final class CopyPlacer {
     /** Live ones are read until one copy takes the place of all in their family. New ones are only for columns that no copy has. */
     private Optional<StoreId> chooseExclusions(Exclusions.Condition condition, Reader reader) {
         ForeignKey key = condition.foreignKey();
-        Exclusions.Condition original = condition.of(reuse.original(key.host()));
+        Exclusions.Condition original = condition.of(keys.originOf(key));
         if (replaced.contains(condition.family()) && (mayReplace || !reader.fromTheStart)) {
             return Optional.empty();
         }
@@ -313,7 +324,7 @@ final class CopyPlacer {
     }
 
     private List<Copy> startingWithRows(Copy.Family family, Reader reader) {
-        Copy.Family origin = family.map(reuse::original);
+        Copy.Family origin = family.map(reuse::original).of(keys.originOf(family.foreignKey()));
         return live.copiesOf(origin).stream()
                 .filter(copy -> mayRead(copy.id(), reader))
                 .sorted(Comparator.comparing(Copy::id, inOrderOfPreference(reader)))
@@ -361,7 +372,7 @@ final class CopyPlacer {
     private StoreId demand(Demand wanted) {
         return keptOrAdded(
                 wanted.key,
-                live.demandsOf(wanted.key.of(reuse.original(wanted.key.host()))).stream()
+                live.demandsOf(keys.originOf(wanted.key)).stream()
                         .filter(store -> store.partitionWidth() == wanted.partitionWidth),
                 new Reader(Optional.empty(), Set.of(), false),
                 id -> new Store.Groups(
@@ -371,7 +382,7 @@ final class CopyPlacer {
                         List.of(new Accumulator(reuse.nextNumber(), Accumulator.Kind.BIGINT_TOTAL)),
                         List.of(),
                         Optional.empty()),
-                () -> wanted.key.intoDemand(known));
+                key -> key.intoDemand(known));
     }
 
     private StoreId referrersOf(ForeignKey key, Reader reader) {
@@ -381,7 +392,7 @@ final class CopyPlacer {
                 key,
                 _ -> keptOrAdded(
                         key,
-                        live.referrersOf(key.of(reuse.original(key.host()))).stream(),
+                        live.referrersOf(keys.originOf(key)).stream(),
                         reader,
                         id -> new Store.Index(
                                 id,
@@ -390,18 +401,18 @@ final class CopyPlacer {
                                 OptionalInt.of(MOST_LISTED_REFERRERS),
                                 List.of(),
                                 Optional.empty()),
-                        () -> key.intoReferrers(known))));
+                        over -> over.intoReferrers(known))));
     }
 
-    /** {@code alike} are live stores over the key's host, or over what that is a fork of. */
+    /** {@code alike} are live stores of the key, or of its {@linkplain LiveKeys origin}. */
     private StoreId keptOrAdded(
             ForeignKey key,
             Stream<Store> alike,
             Reader reader,
-            java.util.function.Function<StoreId, Store.Derived> shape,
-            Supplier<Edge> edge) {
+            Function<StoreId, Store.Derived> shape,
+            Function<ForeignKey, Edge> edge) {
         Optional<Store> found = preferred(alike, reader);
-        if (found.isPresent() && reuse.original(key.host()).equals(key.host())) {
+        if (found.isPresent() && keys.originOf(key).equals(key)) {
             return found.get().id();
         }
         var id = new StoreId(reuse.nextNumber());
@@ -409,7 +420,8 @@ final class CopyPlacer {
                 found.map(origin -> Stores.like((Store.Derived) origin, id, List.of(), Optional.of(origin.id())))
                         .orElseGet(() -> shape.apply(id)),
                 key,
-                edge);
+                () -> edge.apply(key));
+        found.flatMap(_ -> keys.beforeWidening(key)).ifPresent(old -> untilSwap.put(id, edge.apply(old)));
         return id;
     }
 

@@ -12,32 +12,27 @@ import java.util.function.UnaryOperator;
 /**
  * The live exclusions, for telling which columns an edge can do without.
  *
- * @param toLive gives the origin of a fork
+ * @param toLive gives the live key that one stands for
  */
-record LiveExclusions(StoredCopies live, UnaryOperator<StoreId> toLive) implements RemoteConditions.Provider {
+record LiveExclusions(StoredCopies live, UnaryOperator<ForeignKey> toLive) implements RemoteConditions.Provider {
     @Override
     public List<Exclusions.Condition> conditionsOf(ForeignKey key) {
-        return live.exclusionsOf(inLive(key)).stream()
-                .filter(_ -> !live.referrersOf(inLive(key)).isEmpty())
-                .map(each -> each.condition().of(key.host()))
+        return live.exclusionsOf(toLive.apply(key)).stream()
+                .filter(_ -> !live.referrersOf(toLive.apply(key)).isEmpty())
+                .map(each -> each.condition().of(key))
                 .toList();
     }
 
     @Override
     public Optional<StoreId> exclusions(Exclusions.Condition condition) {
-        return live.exclusionsOf(inLive(condition.foreignKey())).stream()
-                .filter(each ->
-                        each.condition().of(condition.foreignKey().host()).equals(condition))
+        return live.exclusionsOf(toLive.apply(condition.foreignKey())).stream()
+                .filter(each -> each.condition().of(condition.foreignKey()).equals(condition))
                 .map(Exclusions::id)
                 .findFirst();
     }
 
     @Override
     public StoreId referrers(ForeignKey key) {
-        return live.referrersOf(inLive(key)).getFirst().id();
-    }
-
-    private ForeignKey inLive(ForeignKey key) {
-        return key.of(toLive.apply(key.host()));
+        return live.referrersOf(toLive.apply(key)).getFirst().id();
     }
 }

@@ -37,7 +37,7 @@ public record Rereading(Map<String, List<Flow>> flows, Set<String> readAlike) {
             return Optional.empty();
         }
         var routed =
-                new RoutedCircuit(live.circuit(), live, new CopyPlacer(reuse, Set.of(), new HashSet<>(), false), false);
+                new RoutedCircuit(live.circuit(), live, new CopyPlacer(reuse, Set.of(), new HashSet<>(), 0), false);
         var edges = new HashMap<String, List<Edge>>();
         readers.forEach((view, own) -> edges.put(view, routed.read(own, live.readBy(view))));
         Circuit stored = live.copies().stored();

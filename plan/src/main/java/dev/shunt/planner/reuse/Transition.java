@@ -10,7 +10,6 @@ import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Copy;
 import dev.shunt.planner.wiring.Edge;
-import dev.shunt.planner.wiring.Exclusions;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Lifting;
 import dev.shunt.planner.wiring.Lowering;
@@ -90,7 +89,7 @@ public final class Transition {
         int known;
         do {
             known = replaced.size();
-            copies = new CopyPlacer(reuse, distrusted, replaced, featureLevel >= Exclusions.FEATURE_LEVEL);
+            copies = new CopyPlacer(reuse, distrusted, replaced, featureLevel);
             routed = new RoutedCircuit(next, live, copies, false);
             for (Map.Entry<String, List<Edge>> view : readers.entrySet()) {
                 Set<StoreId> accustomed = refreshed.contains(view.getKey()) ? Set.of() : live.readBy(view.getKey());

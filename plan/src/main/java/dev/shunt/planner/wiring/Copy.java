@@ -25,6 +25,10 @@ public record Copy(StoreId id, Family family, List<Column> columns) {
      * @param through the derived stores that the target looks up on the way
      */
     public record Family(ForeignKey foreignKey, StoreId target, List<StoreId> through) {
+        public Family of(ForeignKey other) {
+            return new Family(other, target, through);
+        }
+
         public Family map(UnaryOperator<StoreId> stores) {
             return new Family(
                     foreignKey.of(stores.apply(foreignKey.host())),

@@ -33,8 +33,8 @@ public record Exclusions(StoreId id, Condition condition) {
             return new Copy.Family(foreignKey, path.getFirst().store(), List.of());
         }
 
-        public Condition of(StoreId host) {
-            return new Condition(foreignKey.of(host), path, conjuncts);
+        public Condition of(ForeignKey other) {
+            return new Condition(other, path, conjuncts);
         }
 
         public List<Copy.Column> columns() {
