@@ -12,10 +12,14 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 
 /** The rows of a {@link Source.LookedUp} at one moment, in the order of its facts. A range of it is a range of those. */
 final class LookedUpRows implements StoreRows {
+    /** Where the facts' own filter leaves fewer than one in so many, the stores beside them are probed, and not read along. */
+    private static final int MERGED_FOR_A_PROBE = 12;
+
     private final LookupPlan plan;
     private final Map<StoreId, StoreRows> stores = new HashMap<>();
     private final StoreRows facts;
@@ -59,12 +63,15 @@ final class LookedUpRows implements StoreRows {
         var finder = new StoredFinder(stores::get, copies, true, reading);
         var portions = new Portions(reading);
         SideCursor cursor = SideCursor.of(plan.facts, candidates, ranges, reading);
+        var thinned = new AtomicBoolean();
         BatchCursor started = cursor.flatMap(batch -> {
+            thinned.set((long) MERGED_FOR_A_PROBE * batch.size()
+                    < cursor.lastStored().size());
             copies.countFacts(factsForEach * cursor.lastStored().size());
             WeightedBatch all = plan.start(batch.rows(), keyWidth);
             return screens() && !sparse
                     ? portions.map(all, (some, bounded) -> {
-                        finder.expectSparseFacts(false);
+                        finder.expectSparseFacts(thinned.get());
                         return plan.screen(some, finder, bounded);
                     })
                     : Stages.only(all);
@@ -74,7 +81,7 @@ final class LookedUpRows implements StoreRows {
                         ? started
                         : new Coalescing(started, work.sizes().batchRows()))
                 .flatMap(batch -> portions.map(batch, (some, bounded) -> {
-                    finder.expectSparseFacts(sparse || screens());
+                    finder.expectSparseFacts(sparse || thinned.get() || screens());
                     return plan.complete(some, finder, bounded);
                 }));
         return new Stages().then(() -> rows).thenRun(reading::close);

@@ -114,6 +114,23 @@ class LookupScanTest {
     }
 
     @Test
+    void aStoreBesideTheFactsIsProbedForTheFewThatPassTheirOwnFilter() {
+        Contents beside = rig.table(1, 2);
+        facts.insert(FACTS, id -> new Object[] {id, id % 50});
+        beside.insert(FACTS, id -> new Object[] {id, -id});
+        rig.commit();
+        var source = rig.compile(new Source.LookedUp(
+                new Source.Side(facts.store.id(), less(column(1), constant(1)), columns(0)),
+                List.of(new Source.Lookup(beside.side(1), columns(0), Optional.empty())),
+                Expression.TRUE));
+
+        StoreRows rows = source.rows(rig::current, rig.work.child("copies", 16 * FACTS));
+
+        assertThat(JoinRig.count(rig.scan(rows, PositionRange.ALL))).isEqualTo(FACTS / 50);
+        assertThat(beside.rowsRead).isEqualTo(FACTS / 50);
+    }
+
+    @Test
     void theFewFactsThatPassAFilterComeInFullBatches() {
         List<WeightedBatch> batches = scan(less(column(2), constant(3)));
 
