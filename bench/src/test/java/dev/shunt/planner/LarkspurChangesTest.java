@@ -236,14 +236,12 @@ class LarkspurChangesTest {
         return written;
     }
 
-    /** A column that was looked up later has a copy of its own, which holds no more values than a wider one would but for its key. */
+    /** A column that was looked up later has a copy of its own, or exclusions, which holds no more values than a wider one would but for its key. */
     private static int parts(Plan plan) {
         var copies = new StoredCopies(Lifting.lift(plan.next().dataflow()));
         var families = new HashSet<Copy.Family>();
         return plan.next().dataflow().stores().stream()
-                .filter(store -> copies.copy(store.id())
-                        .map(copy -> families.add(copy.family()))
-                        .orElse(true))
+                .filter(store -> copies.familyOf(store.id()).map(families::add).orElse(true))
                 .mapToInt(store -> Part.of(store).size())
                 .sum();
     }
