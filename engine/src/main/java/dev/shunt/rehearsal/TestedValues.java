@@ -138,11 +138,18 @@ final class TestedValues {
     private void noteFilter(Expression filter, Source source) {
         note(filter, source);
         for (Expression conjunct : Expressions.conjuncts(filter)) {
-            if (Expressions.columns(conjunct).cardinality() == 1) {
+            if (Expressions.columns(conjunct).cardinality() == 1 && !looksForFailure(conjunct)) {
                 originsOf(conjunct, source)
                         .forEach(slot -> testsOf(slot).filters.add(Expressions.remap(conjunct, _ -> 0)));
             }
         }
+    }
+
+    /** As an index that feeds a check may. A row that passes makes its view fail. */
+    private static boolean looksForFailure(Expression filter) {
+        return filter instanceof Expression.Call call
+                && (call.function() == Function.FAILURE_OF
+                        || call.arguments().stream().anyMatch(TestedValues::looksForFailure));
     }
 
     private Tests testsOf(StoredColumn slot) {

@@ -45,6 +45,7 @@ class GroupWorkTest {
                 SELECT t.id + u.id AS x FROM t LEFT JOIN u ON u.g = t.g AND u.since <= t.at AND (u.until IS NULL OR t.at < u.until)
                 SELECT t.id + u.id AS x FROM u LEFT JOIN t ON t.at >= u.since AND t.at < u.since + INTERVAL '10 minutes'
                 SELECT t.id + u.id AS x FROM t JOIN u ON u.g = t.g AND t.at BETWEEN u.since - INTERVAL '5 minutes' AND u.since + INTERVAL '5 minutes'
+                SELECT t.id + u.id AS x FROM t JOIN u ON u.g = t.g AND t.at - INTERVAL '5 minutes' < u.since AND u.since - INTERVAL '5 minutes' < t.at
                 SELECT t.id + u.id AS x FROM t FULL JOIN u ON u.g = t.g AND t.at >= u.since AND t.at < u.until
                 SELECT a.id + b.id AS x FROM u a JOIN u b ON a.g = b.g AND a.since <= b.until AND b.since <= a.until
                 SELECT id AS x FROM t WHERE NOT EXISTS (SELECT FROM u WHERE u.g = t.g AND t.at BETWEEN u.since AND u.until)

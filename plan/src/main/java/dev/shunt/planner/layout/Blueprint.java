@@ -152,16 +152,7 @@ public final class Blueprint {
         Term failure = hazard.failure();
         Identity id = hazard.checkId();
         RowDesign check = design(id, RowDesign.class, () -> {
-            List<Term> fails = List.of(Terms.present(failure));
-            // A bound that can fail is watched without its range. Only if the join's index lacks all other rows is that
-            // no product.
-            Rows watched = joins.seeksFor(view) && JoinOrder.isJoin(hazard.rows())
-                    ? hazard.rows()
-                            .where(Lists.concatenate(hazard.rows().conditions(), List.of(JoinSpans.neededFor(failure))))
-                    : hazard.rows();
-            List<Tap> failing = taps(watched, List.of(failure)).stream()
-                    .map(tap -> tap.where(fails))
-                    .toList();
+            List<Tap> failing = failing(hazard.rows(), failure);
             return new RowDesign(
                     id,
                     new Store.Check(placeholder(), List.of(), Optional.empty()),
@@ -179,6 +170,24 @@ public final class Blueprint {
             Terms.leaves(failure).forEach(leaf -> check.read(leaf, view));
         }
         return check.shape().id();
+    }
+
+    private List<Tap> failing(Rows rows, Term failure) {
+        List<Term> sides = joins.seeksFor(currentView) && JoinOrder.isJoin(rows) ? FailingSides.of(failure) : List.of();
+        var fails = new ArrayList<>(List.of(Terms.present(failure)));
+        if (sides.isEmpty()) {
+            return taps(rows, List.of(failure)).stream()
+                    .map(tap -> tap.where(fails))
+                    .toList();
+        }
+        var failing = new ArrayList<Tap>();
+        for (Term side : sides) {
+            taps(rows.where(Lists.concatenate(rows.conditions(), List.of(side))), List.of(failure))
+                    .forEach(tap -> failing.add(tap.where(List.copyOf(fails))));
+            // A pair of which both sides fail counts once.
+            fails.add(Terms.test(Function.NOT, side));
+        }
+        return failing;
     }
 
     String currentView() {

@@ -4,18 +4,15 @@ import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.Spans;
-import dev.shunt.expression.logic.Facts;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.TypeFacts;
-import dev.shunt.planner.normalize.Risks;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.value.Gregorian;
 import dev.shunt.value.Interval;
 import dev.shunt.value.Type;
 import java.util.Comparator;
 import java.util.EnumSet;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -30,10 +27,6 @@ import java.util.Set;
  * @param left over that side's own rows
  */
 record JoinSpans(Term left, Term right) {
-    /** These fail only if an argument does. */
-    private static final Set<Function> TESTS = EnumSet.of(
-            Function.AND, Function.OR, Function.NOT, Function.IS_NULL, Function.LESS, Function.LESS_OR_EQUAL);
-
     /** So many are sure to fit a long as microseconds. */
     private static final long MOST_DAYS = 1_000_000;
 
@@ -96,50 +89,17 @@ record JoinSpans(Term left, Term right) {
         }
         Term none = Terms.literal(null, bound.low.type());
         Optional<Bound> opposite = Optional.empty();
-        if (hasOnlyFailures(fromLeft ? left : right)) {
+        if (FailingSides.isOne((fromLeft ? left : right).rows())) {
             opposite = Optional.of(new Bound(bound.high, none, bound.ofHigh, Terms.TRUE));
-        } else if (hasOnlyFailures(fromLeft ? right : left)) {
+        } else if (FailingSides.isOne((fromLeft ? right : left).rows())) {
             opposite = Optional.of(new Bound(none, bound.low, Terms.TRUE, bound.ofLow));
         }
         return opposite.map(other -> fromLeft ? new Range(bound, other) : new Range(other, bound));
     }
 
-    private static boolean hasOnlyFailures(Operand side) {
-        return side.rows().conditions().stream()
-                .anyMatch(condition -> condition instanceof Term.Call not
-                        && not.function() == Function.NOT
-                        && not.argument(0) instanceof Term.Call isNull
-                        && isNull.function() == Function.IS_NULL
-                        && isNull.argument(0) instanceof Term.Call failure
-                        && failure.function() == Function.FAILURE_OF);
-    }
-
     /** Whether a join could seek by it. */
     static boolean isBound(Term conjunct) {
         return boundOf(conjunct).isPresent();
-    }
-
-    /** A condition that holds wherever a FAILURE_OF is not NULL. If that is of tests whose operands can fail, it reads only those. */
-    static Term neededFor(Term failure) {
-        var culprits = new LinkedHashSet<Term>();
-        if (failure instanceof Term.Call call && call.function() == Function.FAILURE_OF) {
-            addCulprits(call.argument(0), culprits);
-        }
-        List<Term> tests = culprits.stream()
-                .map(value -> Terms.present(Terms.call(Function.FAILURE_OF, Type.TEXT, value)))
-                .toList();
-        return tests.isEmpty()
-                ? Terms.present(failure)
-                : tests.size() == 1 ? tests.getFirst() : Terms.call(Function.OR, Type.BOOLEAN, tests);
-    }
-
-    private static void addCulprits(Term value, Set<Term> culprits) {
-        if (value instanceof Term.Call call && TESTS.contains(call.function())) {
-            call.arguments().forEach(argument -> addCulprits(argument, culprits));
-        } else if (Facts.canFail(Terms.toExpression(value, leaf -> new Expression.Column(0, leaf.type())))
-                || Risks.canOutgrowLimit(value)) {
-            culprits.add(value);
-        }
     }
 
     Term of(int side) {

@@ -142,7 +142,12 @@ final class LayoutSearch {
 
     private IndexChoice index(IndexRequest request, ToDoubleFunction<Price> costUnlessLive) {
         var choices = new ArrayList<IndexChoice>();
+        // An index of failing rows is empty. A wider one would be read, for nothing, at each write to the other side.
+        boolean isOfFailures = FailingSides.isOne(request.rows());
         for (IndexDesign index : shared.indexesCovering(request)) {
+            if (isOfFailures && !FailingSides.isOne(index.rows())) {
+                continue;
+            }
             choices.add(new IndexChoice.Shared(costOfWidening(index, request.columnsWithin(index.rows())), index));
             if (choices.getLast().cost() == 0) {
                 return choices.getLast();
@@ -151,6 +156,8 @@ final class LayoutSearch {
         Price price = live.price(request.indexed(), LiveIndexes.ids(request.columns()));
         if (price == Price.LIVE) {
             choices.add(new IndexChoice.Own(0, request.rows()));
+        } else if (isOfFailures) {
+            choices.add(new IndexChoice.Own(costUnlessLive.applyAsDouble(price), request.rows()));
         } else {
             double cost = costUnlessLive.applyAsDouble(price);
             choices.add(live.widerThan(request)
