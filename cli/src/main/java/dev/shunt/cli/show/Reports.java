@@ -151,6 +151,7 @@ public final class Reports {
                 .forEach(node -> node.slow()
                         .ifPresent(resource -> text.add("The %s of node %d is slow, so other nodes do its work."
                                 .formatted(resource, node.node()))));
+        IdleNodes.describe(status.nodes()).ifPresent(text::add);
 
         status.migrations()
                 .forEach(report -> text.add(migration(report) + "\n  By " + report.author()

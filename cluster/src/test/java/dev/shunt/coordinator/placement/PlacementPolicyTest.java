@@ -101,6 +101,30 @@ class PlacementPolicyTest {
         assertThat(copysets(place(shape, without, all))).isLessThanOrEqualTo(copysets(before) + 2);
     }
 
+    /** Four shards for each founder is the default. */
+    @ParameterizedTest
+    @CsvSource({"1, 3, 1", "3, 9, 1", "3, 3, 1", "3, 3, 6", "5, 15, 1", "5, 5, 10", "6, 3, 3", "13, 3, 1", "13, 39, 26"
+    })
+    void everyNodeLeadsWhenAClusterHasGrownToThreeTimesItsFounders(int founders, int hosts, int addedAtOnce) {
+        Placement placement = Placement.NONE;
+        for (int nodes = founders; nodes <= 3 * founders; nodes += addedAtOnce) {
+            ClusterShape shape = shape(nodes, hosts, 4 * founders);
+            Placement before = placement;
+            placement = PlacementPolicy.place(
+                    shape,
+                    before,
+                    new TreeSet<>(shape.nodes()),
+                    (node, shard) -> before.of(shard).contains(node) ? ShardFiles.CURRENT : ShardFiles.NONE);
+
+            List<NodeId> leaders = PlacementPolicy.leaders(placement.replicas());
+            for (NodeId node : shape.nodes()) {
+                assertThat(Collections.frequency(leaders, node))
+                        .as("%s of %d", node, nodes)
+                        .isBetween(shape.shardCount() / nodes, Math.ceilDiv(shape.shardCount(), nodes));
+            }
+        }
+    }
+
     private static long copysets(Placement placement) {
         return placement.replicas().stream().map(TreeSet::new).distinct().count();
     }
