@@ -129,6 +129,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Estimates against outcomes](estimates-against-outcomes.md)
 - [Upkeep is priced against what it replaces (Q1, ST1)](upkeep-against-what-it-replaces.md)
 - [Fewer passes in a migration](fewer-passes.md)
+- [A patch starts from the rows that differ](patches-from-what-differs.md)
 - [Grants](grants.md)
 - [Slower machines lead fewer shards](leaders-by-speed.md), and what replaced that: [any replica scans pieces of a backfill](pieces-on-any-replica.md)
 - [Reads for applications](reads-for-applications.md)

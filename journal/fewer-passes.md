@@ -54,6 +54,8 @@ JIT compiler takes as much, and in the first build four fifths as much. Larger s
 - That a changed page's rows after its last change can always be left alone. A dirty neighbour that shows no row at one moment counts on them. Six of 2,500 seeds found that.
 
 ## Left open
+The first, and the second's patch, were [done later](patches-from-what-differs.md).
+
 - Groups with a `DISTINCT` aggregate scan their rows twice, as a store's backfill waits for all its sources. A backfill for each source would save about 5% of a first build, by arithmetic.
 - Each scan still loads its own copies. A patch by a filter on a looked-up column scans all facts, where the referrers could lead to the few.
 - Until a backfill with held inputs is attached, the runs that its sources had at the migration's start are not merged.

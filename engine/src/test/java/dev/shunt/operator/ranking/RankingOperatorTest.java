@@ -44,9 +44,11 @@ import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.Random;
 import java.util.TreeMap;
+import java.util.function.LongFunction;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -152,6 +154,13 @@ class RankingOperatorTest {
                 List<Weighted> after = evaluate(store);
                 Map<String, Trace> additions = rig.additions(Batches.of(written));
                 BitSet columns = columns(store);
+                assertSame(
+                        store,
+                        rig.difference(additions, columns).stream()
+                                .flatMap(batch -> rowsOf(batch).stream())
+                                .toList(),
+                        Batches.difference(after, before),
+                        columns);
                 if (random.nextInt(5) == 0) {
                     rig.attach(additions);
                 } else {
@@ -223,6 +232,45 @@ class RankingOperatorTest {
         assertThat(rig.apply(rig.additions(ones(80, 81)), Batches.allColumns())).isNotEmpty();
 
         assertThat(work.rowsRead() - read).isLessThan(50);
+    }
+
+    /** It has few enough rows for each change to be read whole, but 40 MB of them. */
+    @Test
+    void aDifferenceLeavesAPartitionOfLongRowsToItsPages() {
+        WorkContext work = WorkContext.ofNode(24 << 20, Sizes.STANDARD);
+        var rig = new RankingRig(
+                sumOver(Frame.rows(new Frame.Bound(Frame.Side.PRECEDING, 1L), Frame.Bound.CURRENT)), FED, work);
+        var letters = new Random(1);
+        LongFunction<Weighted> row = time -> Weighted.of(
+                1,
+                time / 4_000,
+                time,
+                BigDecimal.ONE,
+                letters.ints(time < 4_000 ? 10_000 : 1, 'a', 'z')
+                        .mapToObj(Character::toString)
+                        .collect(Collectors.joining()));
+        for (long from = 0; from < 4_100; from += 100) {
+            rig.apply(
+                    rig.additions(Batches.of(
+                            LongStream.range(from, from + 100).mapToObj(row).toList())),
+                    new BitSet());
+            rig.seal(true);
+        }
+        Map<String, Trace> additions = rig.additions(Batches.of(LongStream.range(0, 82)
+                .mapToObj(n -> Weighted.of(1, n / 80, 50 * n, BigDecimal.TEN, "a"))
+                .toList()));
+        BitSet columns = BitSet.valueOf(new long[] {0b10111});
+
+        List<WeightedBatch> difference = rig.difference(additions, columns);
+
+        assertThat(weightsByTime(difference)).isNotEmpty().isEqualTo(weightsByTime(rig.apply(additions, columns)));
+    }
+
+    private static Map<List<Object>, Long> weightsByTime(List<WeightedBatch> batches) {
+        return Batches.sum(batches.stream()
+                .flatMap(batch -> IntStream.range(0, batch.size())
+                        .mapToObj(row -> Weighted.of(batch.weights()[row], batch.get(1, row), batch.get(4, row))))
+                .toList());
     }
 
     @Test

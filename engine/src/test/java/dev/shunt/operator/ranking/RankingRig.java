@@ -103,6 +103,11 @@ final class RankingRig {
         return finish(operator.apply(state, additions, columns, RunStore.HEAP, work));
     }
 
+    /** The same, and the state stays as it is. */
+    List<WeightedBatch> difference(Map<String, Trace> additions, BitSet columns) {
+        return operator.changes(state, additions, columns, RunStore.HEAP, work).toList();
+    }
+
     void attach(Map<String, Trace> additions) {
         finish(operator.attach(state, additions, RunStore.HEAP, work));
     }
