@@ -28,6 +28,11 @@ sealed interface Calculation extends PartitionFunction permits RankFunction, Win
     }
 
     @Override
+    default int pagesOfAnAppend() {
+        return 1;
+    }
+
+    @Override
     default Results ofWhole(PartitionSlice slice, RankingPass pass, WorkContext.Reservation memory) {
         return evaluate(slice, nothingAround(), nothingAround(), pass, memory);
     }

@@ -1,11 +1,13 @@
 package dev.shunt.operator.ranking;
 
 import dev.shunt.algebra.WindowCall;
+import dev.shunt.value.ArrayValue;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
+import java.util.Arrays;
 
 /** The commonest calls, a column at a time. Each fold gives just what {@link dev.shunt.algebra.window.Folds} does. */
 final class FrameKernels {
@@ -29,6 +31,38 @@ final class FrameKernels {
             case REPEATS -> repeats(arguments, frames, (Long) call.parameter(), size);
             default -> null;
         };
+    }
+
+    /**
+     * A kernel's results, with the fold of the rows before or after added to those of one partition. Null if there is no kernel for that.
+     */
+    static Vector carried(
+            WindowCall call, Vector results, Object fold, boolean isEarlier, Results.Span rows, int size) {
+        if (call.kind() == WindowCall.Kind.SUM) {
+            return fold instanceof Long total && results instanceof Vector.Longs sums && sums.form() == LongForm.INTEGER
+                    ? plus(sums, total, rows, size)
+                    : null;
+        }
+        if (call.kind() != (isEarlier ? WindowCall.Kind.FIRST : WindowCall.Kind.LAST)) {
+            return null;
+        }
+        Vector value = Vectors.of(new Object[] {((ArrayValue) fold).get(1)}, 1);
+        int[] picked = Vectors.newAscending(size);
+        Arrays.fill(picked, rows.from(), rows.until(), size);
+        return Vectors.concatenate(new Vector[] {results, value}, new int[] {size, 1})
+                .select(picked, size);
+    }
+
+    private static Vector plus(Vector.Longs sums, long total, Results.Span rows, int size) {
+        long[] values = Arrays.copyOf(Vectors.zeroForNull(sums, size), size);
+        for (int row = rows.from(); row < rows.until(); row++) {
+            values[row] += total;
+        }
+        boolean[] nulls = sums.nulls() == null ? null : sums.nulls().clone();
+        if (nulls != null) {
+            Arrays.fill(nulls, rows.from(), rows.until(), false);
+        }
+        return new Vector.Longs(LongForm.INTEGER, values, nulls);
     }
 
     private static Vector pick(Vector arguments, ShownRows.Frames frames, boolean first, int size) {

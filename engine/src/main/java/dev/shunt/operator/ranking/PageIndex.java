@@ -44,7 +44,7 @@ final class PageIndex {
     private final List<Object[]> written = new ArrayList<>();
 
     /** By partition. Most changes are appends, and need no other page. */
-    private final Map<byte[], RowPage> lastPages = new TreeMap<>(Arrays::compareUnsigned);
+    private final Map<byte[], List<RowPage>> lastPages = new TreeMap<>(Arrays::compareUnsigned);
 
     private Stretch recent = Stretch.NONE;
     private Stretch ending = Stretch.NONE;
@@ -76,18 +76,18 @@ final class PageIndex {
         return new PageIndex(new StoredPages(made, folds()), work);
     }
 
-    /** Sets the flag of each key that has pages. */
-    void flagPaged(Keys keys, boolean[] flags) {
+    /** Sets the flag of each key that has pages, and fetches so many of the last of each. */
+    void flagPaged(Keys keys, int pagesOfAnAppend, boolean[] flags) {
         if (stored.runs().isEmpty()) {
             return;
         }
-        KeyedCursor found = stored.lookupFirst(keys, 1, columns, work);
+        KeyedCursor found = stored.lookupFirst(keys, pagesOfAnAppend, columns, work);
         for (WeightedBatch rows = found.next(); rows != null; rows = found.next()) {
             for (int row = 0; row < rows.size(); row++) {
                 if (rows.weights()[row] > 0) {
                     byte[] partition = keys.encoded().get(found.keyIndexes()[row]);
                     flags[found.keyIndexes()[row]] = true;
-                    lastPages.put(partition, decode(partition, rows, row));
+                    lastPages.computeIfAbsent(partition, _ -> new ArrayList<>()).add(decode(partition, rows, row));
                 }
             }
         }
@@ -129,9 +129,10 @@ final class PageIndex {
 
     /** Null unless it has been read already. */
     private RowPage atHand(byte[] partition, byte[] position, boolean endsThere) {
-        RowPage last = lastPages.get(partition);
-        if (last != null && !endsThere && Arrays.compareUnsigned(last.start, position) <= 0) {
-            return last;
+        for (RowPage last : lastPages.getOrDefault(partition, List.of())) {
+            if (Arrays.compareUnsigned(last.start, position) < (endsThere ? 0 : 1)) {
+                return last;
+            }
         }
         RowPage found = among(recent, partition, position, endsThere);
         return found != null ? found : among(ending, partition, position, endsThere);

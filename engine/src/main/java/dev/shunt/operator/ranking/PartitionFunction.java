@@ -14,6 +14,9 @@ sealed interface PartitionFunction permits Calculation, StackedWindows {
     /** An update computes a partition whole if it has no more rows than so many pages. */
     int pagesComputedWhole();
 
+    /** How many of a large partition's last pages an append is likely to need. */
+    int pagesOfAnAppend();
+
     /**
      * For whole partitions.
      *

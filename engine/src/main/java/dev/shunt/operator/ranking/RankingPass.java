@@ -61,7 +61,11 @@ record RankingPass(
     RankingPass readingAllColumns() {
         var all = new BitSet();
         all.set(0, shape().width());
-        return new RankingPass(goal, stored, added, addedToPartition, all, given, resultColumn, width, work);
+        return reading(all);
+    }
+
+    RankingPass reading(BitSet columns) {
+        return new RankingPass(goal, stored, added, addedToPartition, columns, given, resultColumn, width, work);
     }
 
     /** For one partition. These are all its added rows, with all their columns. */
@@ -102,11 +106,16 @@ record RankingPass(
      */
     byte[] boundBefore(WeightedBatch rows, int row, WeightedBatch earlier) {
         RowOrder order = shape().order();
-        int ordering = order.parts().size() - 1 - resultColumn;
+        int ordering = orderingParts();
         boolean tied = row > 0
                 ? order.compare(ordering, rows, row - 1, rows, row) == 0
                 : order.compare(ordering, earlier, earlier.size() - 1, rows, row) == 0;
         return leadingParts(tied ? order.parts().size() : ordering, rows, row);
+    }
+
+    /** How many parts of a position come before the row's own bytes. */
+    int orderingParts() {
+        return shape().order().parts().size() - 1 - resultColumn;
     }
 
     private byte[] leadingParts(int count, WeightedBatch rows, int row) {

@@ -38,7 +38,7 @@ final class RankingUpdate extends PartitionStages implements StoreOperator.Updat
             for (int key = 0; key < large.length; key++) {
                 large[key] = keys.firstRows()[key + 1] - keys.firstRows()[key] > most;
             }
-            index.flagPaged(keys, large);
+            index.flagPaged(keys, operator.calculation().pagesOfAnAppend(), large);
         }
         return pass.goal() == RankingPass.Goal.ATTACH
                 ? keepPages(added, keys, large)

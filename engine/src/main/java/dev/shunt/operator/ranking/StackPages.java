@@ -2,6 +2,7 @@ package dev.shunt.operator.ranking;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.operator.BatchCursors;
 import dev.shunt.value.ArrayValue;
@@ -241,18 +242,27 @@ final class StackPages {
         long filled = 0;
         int wanted = 0;
         WeightedBatch earlier = null;
-        BatchCursor all = scan(page.start, page.end, pass.readingAllColumns().read());
+        RowOrder order = pass.shape().order();
+        int ordering = pass.orderingParts();
+        BatchCursor all = scan(
+                page.start,
+                page.end,
+                coarse ? order.columns(ordering) : pass.readingAllColumns().read());
         for (WeightedBatch batch = SliceScan.nextRows(all); batch.size() > 0; batch = SliceScan.nextRows(all)) {
             pass.work().countSteps(batch.size());
             pass.work().check();
             long rowSize = 1 + batch.heapBytes() / batch.size() / BYTES_OF_A_WIDE_ROW;
             for (int from = 0, until; from < batch.size(); from = until) {
                 wanted = coarse ? most : Math.clamp(pieces.size() / PAGES_FOR_EACH_ROW, pass.pageRows(), most);
-                if (filled >= wanted) {
+                // Rows tie only in the middle of a patch, and then stay together.
+                if (filled >= wanted
+                        && (from > 0
+                                ? order.compare(ordering, batch, from - 1, batch, from) != 0
+                                : order.compare(ordering, earlier, earlier.size() - 1, batch, from) != 0)) {
                     pieces.add(blank(pass.boundBefore(batch, from, earlier)));
                     filled = 0;
                 }
-                until = (int) Math.min(batch.size(), from + Math.ceilDiv(wanted - filled, rowSize));
+                until = (int) Math.min(batch.size(), from + Math.max(1, Math.ceilDiv(wanted - filled, rowSize)));
                 filled += rowSize * (until - from);
                 pieces.getLast().size += until - from;
             }

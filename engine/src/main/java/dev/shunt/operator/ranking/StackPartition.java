@@ -4,6 +4,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -27,6 +28,11 @@ final class StackPartition {
         }
     }
 
+    private static final int MOST_PAGES_AT_FIRST = 2;
+
+    /** A long stretch is computed in pieces of so many times their context. */
+    private static final int ROWS_FOR_ONE_OF_CONTEXT = 3;
+
     final StackPages pages;
     private final StackedWindows stack;
     private final RankingPass pass;
@@ -36,7 +42,9 @@ final class StackPartition {
     /** The last that was read. Most later ones lie within it. */
     private Window kept;
 
-    private int contextPages = 1;
+    /** How many times the least context has turned out to be needed. */
+    private int contextFactor = 1;
+
     private int contextRows;
 
     /** It reads the columns that the pass does. */
@@ -52,16 +60,23 @@ final class StackPartition {
         memory.close();
     }
 
-    /** Makes the pages, and the folds of these calls, if they are missing. It returns whether any were. */
-    boolean complete(List<StackedCall> calls, byte[] anyPosition) {
+    /** Makes the pages, and the folds of these calls, if they are missing. That reads the whole partition, and so only the columns that it needs. */
+    void complete(List<StackedCall> calls, byte[] anyPosition) {
         pages.cutIfUnpaged(anyPosition);
         List<StackedCall> lacking =
                 calls.stream().filter(call -> pages.lack(call, anyPosition)).toList();
         if (!lacking.isEmpty()) {
             pages.holdAll();
-            lacking.forEach(this::refold);
+            for (StackedCall call : lacking) {
+                var own = new BitSet();
+                own.set(call.column);
+                var columns = new BitSet();
+                stack.addColumns(order, own, columns);
+                var narrow = new StackPartition(stack, pass.reading(columns), pages);
+                narrow.refold(call);
+                narrow.close();
+            }
         }
-        return !lacking.isEmpty();
     }
 
     /** Sums up the pages whose summary is unknown, and carries that outward. The calls that this one reads must be up to date. */
@@ -92,7 +107,9 @@ final class StackPartition {
     /** The last of the pages that follow one, and have about a batch of rows with it. */
     private RowPage extend(RowPage first, Predicate<RowPage> wanted) {
         RowPage last = first;
-        for (long size = first.size; size < Math.max(pass.work().sizes().batchRows(), contextRows); size += last.size) {
+        for (long size = first.size;
+                size < Math.max(pass.work().sizes().batchRows(), (long) ROWS_FOR_ONE_OF_CONTEXT * contextRows);
+                size += last.size) {
             RowPage next = pages.next(last);
             if (next == null || !wanted.test(next)) {
                 break;
@@ -145,10 +162,10 @@ final class StackPartition {
 
     /** A window whose results are right for these pages. */
     private Window compute(RowPage first, RowPage last, List<StackedCall> calls) {
-        boolean back = calls.stream().anyMatch(StackedCall::looksBack);
-        boolean ahead = calls.stream().anyMatch(StackedCall::looksAhead);
+        int back = leastContext(calls, StackedCall::looksBack);
+        int ahead = leastContext(calls, StackedCall::looksAhead);
         while (true) {
-            Window read = window(first, back ? contextPages : 0, last, ahead ? contextPages : 0);
+            Window read = window(first, back * contextFactor, last, ahead * contextFactor);
             int size = read.rows.size();
             memory.resize(2 * kept.rows.heapBytes() + (long) size * calls.size() * StackedWindows.BYTES_PER_RESULT);
             pass.work().countSteps(size);
@@ -163,8 +180,23 @@ final class StackPartition {
                 contextRows = size - (wanted.until() - wanted.from());
                 return window;
             }
-            contextPages *= 2;
+            contextFactor *= 2;
         }
+    }
+
+    /** A page for each call that looks that way, along the longest chain of calls that read each other. */
+    private int leastContext(List<StackedCall> calls, Predicate<StackedCall> looks) {
+        var depths = new int[pass.width()];
+        int most = 0;
+        for (StackedCall call : calls) {
+            int depth = 0;
+            for (int read = call.reads.nextSetBit(0); read >= 0; read = call.reads.nextSetBit(read + 1)) {
+                depth = Math.max(depth, depths[read]);
+            }
+            depths[call.column] = depth + (looks.test(call) ? 1 : 0);
+            most = Math.max(most, depths[call.column]);
+        }
+        return Math.min(most, MOST_PAGES_AT_FIRST);
     }
 
     /** False if the context is too small. */
@@ -221,7 +253,7 @@ final class StackPartition {
             return position;
         }
         for (int context = 1; ; context *= 2) {
-            Window window = window(page, context, page, 1);
+            Window window = covering(page, context, 1);
             int edge = rowAt(window, page, position);
             ShownRows.Frames frames = call.frames(order, window.rows, new int[] {0, window.rows.size()});
             int first = Positions.first(0, edge, row -> frames.furthest(row) > edge);
@@ -238,7 +270,7 @@ final class StackPartition {
             return position;
         }
         for (int context = 1; ; context *= 2) {
-            Window window = window(page, 1, page, context);
+            Window window = covering(page, 1, context);
             int edge = rowAt(window, page, position);
             int size = window.rows.size();
             ShownRows.Frames frames = call.frames(order, window.rows, new int[] {0, size});
@@ -252,8 +284,20 @@ final class StackPartition {
         }
     }
 
+    /** A page, with at least so many more on either side. */
+    private Window covering(RowPage page, int behind, int ahead) {
+        List<RowPage> wanted = around(page, behind, page, ahead);
+        return offsetOf(wanted) >= 0 && kept.rows.size() <= Vector.MOST_ROWS ? kept : window(page, behind, page, ahead);
+    }
+
+    /** Where these pages lie among those that are kept, or -1. */
+    private int offsetOf(List<RowPage> wanted) {
+        int offset = kept == null ? -1 : kept.pages.indexOf(wanted.getFirst());
+        return offset >= 0 && offset + wanted.size() <= kept.pages.size() ? offset : -1;
+    }
+
     /** Some pages, and so many more on either side. */
-    private Window window(RowPage first, int behind, RowPage last, int ahead) {
+    private List<RowPage> around(RowPage first, int behind, RowPage last, int ahead) {
         var all = new ArrayDeque<RowPage>(List.of(first));
         while (!all.getLast().equals(last)) {
             all.addLast(pages.next(all.getLast()));
@@ -264,13 +308,17 @@ final class StackPartition {
         for (int more = 0; more < ahead && !all.getLast().isLast(); more++) {
             all.addLast(pages.next(all.getLast()));
         }
-        List<RowPage> wanted = List.copyOf(all);
+        return List.copyOf(all);
+    }
+
+    private Window window(RowPage first, int behind, RowPage last, int ahead) {
+        List<RowPage> wanted = around(first, behind, last, ahead);
         var starts = new int[wanted.size() + 1];
         for (int page = 0; page < wanted.size(); page++) {
             starts[page + 1] = Math.toIntExact(starts[page] + wanted.get(page).size);
         }
-        int offset = kept == null ? -1 : kept.pages.indexOf(wanted.getFirst());
-        if (offset < 0 || offset + wanted.size() > kept.pages.size()) {
+        int offset = offsetOf(wanted);
+        if (offset < 0) {
             kept = new Window(wanted, starts, read(wanted, starts[wanted.size()]));
             return kept;
         }

@@ -3,10 +3,12 @@ package dev.shunt.operator.ranking;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.WeightedBatch;
+import dev.shunt.trace.Trace;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 
 /**
  * The changes of one large partition of a stack. One call after another, it finds the stretches in which results may differ: those where
@@ -58,11 +60,13 @@ final class StackUpdate extends StagedCursor {
     private void revisePages() {
         byte[] firstAdded = firstAdded(partition);
         var rows = new RecentRows(pass, partition);
-        old = new StackPartition(stack, pass, new StackPages((range, _) -> rows.before(range), pass, index, partition));
+        old = new StackPartition(
+                stack, pass, new StackPages(rowsOf(pass.stored(), rows::before), pass, index, partition));
         if (givesChanges || old.pages.at(firstAdded) != null) {
             old.complete(stack.calls, firstAdded);
         }
-        now = new StackPartition(stack, pass, old.pages.successor((range, _) -> rows.after(range)));
+        now = new StackPartition(
+                stack, pass, old.pages.successor(rowsOf(pass.stored().plus(pass.added(), pass.work()), rows::after)));
         if (now.pages.at(firstAdded) == null) {
             now.complete(stack.calls, firstAdded);
             dirty.add(partition, new byte[0]);
@@ -80,6 +84,12 @@ final class StackUpdate extends StagedCursor {
             position = end.length == 0 ? null : firstAdded(end);
         }
         follow(touched);
+    }
+
+    /** Whole rows are wanted around the changes, again and again. A few columns are wanted of all rows, once. */
+    private StackPages.Rows rowsOf(Trace all, Function<PositionRange, BatchCursor> recent) {
+        return (range, columns) ->
+                columns.equals(pass.read()) ? recent.apply(range) : all.scan(range, columns, pass.work());
     }
 
     /** Null if there is none from there on. */

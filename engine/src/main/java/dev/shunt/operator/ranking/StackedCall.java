@@ -221,6 +221,14 @@ final class StackedCall {
         }
 
         private Carry fold(int from, int until) {
+            boolean picksOne = function.kind() == WindowCall.Kind.LAST
+                    || (picks() && function.parameter().equals(1L));
+            if (picksOne) {
+                return new Carry(
+                        keyOf(from),
+                        Folds.ofOne(
+                                function, arguments.get(function.kind() == WindowCall.Kind.LAST ? until - 1 : from)));
+            }
             Object fold = null;
             for (int row = from; row < until; row++) {
                 fold = Folds.combine(function, fold, Folds.ofOne(function, arguments.get(row)));
@@ -238,7 +246,17 @@ final class StackedCall {
             Object earlier = prefix != null && prefix.key().equals(keyOf(from)) ? prefix.fold() : null;
             Object later = suffix != null && suffix.key().equals(keyOf(until - 1)) ? suffix.fold() : null;
             int size = rows.size();
-            Vector plain = earlier != null || later != null ? null : FrameKernels.of(function, arguments, frames, size);
+            Vector plain = FrameKernels.of(function, arguments, frames, size);
+            if (plain != null && earlier != null) {
+                plain = FrameKernels.carried(
+                        function, plain, earlier, true, new Results.Span(from, runs[runOf(from) + 1]), size);
+            }
+            if (plain != null && later != null) {
+                plain = earlier != null
+                        ? null
+                        : FrameKernels.carried(
+                                function, plain, later, false, new Results.Span(runs[runOf(until - 1)], until), size);
+            }
             if (plain != null) {
                 return plain;
             }

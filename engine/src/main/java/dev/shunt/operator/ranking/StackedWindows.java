@@ -23,6 +23,8 @@ final class StackedWindows implements PartitionFunction {
     /** A stack reads a partition's rows once for all its calls, so pages pay only from a larger size on. */
     private static final int PAGES_COMPUTED_WHOLE = 8;
 
+    private static final int MOST_PAGES_OF_AN_APPEND = 4;
+
     final List<StackedCall> calls;
     private final WindowStack stack;
 
@@ -64,6 +66,11 @@ final class StackedWindows implements PartitionFunction {
     @Override
     public int pagesComputedWhole() {
         return PAGES_COMPUTED_WHOLE;
+    }
+
+    @Override
+    public int pagesOfAnAppend() {
+        return Math.min(1 + calls.size(), MOST_PAGES_OF_AN_APPEND);
     }
 
     @Override

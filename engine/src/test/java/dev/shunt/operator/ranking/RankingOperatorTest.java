@@ -91,7 +91,8 @@ class RankingOperatorTest {
         start(seed);
         WindowStack all = WindowStack.EMPTY;
         for (int calls = pick(1, 2, 3, 5); all.calls().size() < calls; ) {
-            WindowStack.Call call = stackedCall(FED.size() + all.calls().size());
+            WindowStack.Call call =
+                    stackedCall(FED.size() + all.calls().size(), seed % 2 == 0 ? Type.BIGINT : Type.NUMERIC);
             all = all.find(call).isPresent() ? all : all.with(call, FED.size());
         }
         WindowStack calls = all;
@@ -105,10 +106,12 @@ class RankingOperatorTest {
                         : live.withStack(calls.giving(BitSet.valueOf(new long[] {random.nextLong()}))));
     }
 
-    /** Every result is a number, which a later call may take or be partitioned by. */
-    private WindowStack.Call stackedCall(int width) {
+    /** Every result is a number of one type, which a later call may take or be partitioned by. */
+    private WindowStack.Call stackedCall(int width, Type type) {
+        boolean integral = type.equals(Type.BIGINT);
         Supplier<Expression> number = () -> new Expression.Column(
-                width == FED.size() || random.nextInt(3) == 0 ? 2 : random.nextInt(FED.size(), width), Type.NUMERIC);
+                width == FED.size() || random.nextInt(3) == 0 ? (integral ? 1 : 2) : random.nextInt(FED.size(), width),
+                type);
         Expression key = pick(
                 number.get(),
                 new Expression.Column(3, Type.TEXT),
@@ -129,10 +132,12 @@ class RankingOperatorTest {
                                 WindowCall.Kind.MAX,
                                 WindowCall.Kind.FIRST,
                                 WindowCall.Kind.LAST),
-                        random.nextInt(4) == 0 ? new Expression.Constant(BigDecimal.ONE, Type.NUMERIC) : number.get(),
+                        random.nextInt(4) == 0
+                                ? new Expression.Constant(integral ? (Object) 1L : BigDecimal.ONE, type)
+                                : number.get(),
                         new Frame(pick(Frame.Unit.values()), bound(), bound(), Zone.UTC.name()),
                         1L,
-                        Type.NUMERIC));
+                        type));
     }
 
     private void start(long seed) {
@@ -218,6 +223,40 @@ class RankingOperatorTest {
                 .returns(1, WeightedBatch::size)
                 .returns(new ArrayValue(List.of(BigDecimal.valueOf(50_001))), row -> row.get(4, 0));
         assertThat(work.rowsRead() - read).isLessThan(5_000);
+    }
+
+    /** A call that is added costs each large partition's next write one pass, and none after that. */
+    @Test
+    void aStackOverAPartitionLargerThanMemoryReadsLittleForAnAppend() {
+        WorkContext work = WorkContext.ofNode(4 << 20, Sizes.STANDARD);
+        var one = new Expression.Constant(1L, Type.BIGINT);
+        var number = new WindowStack.Call(
+                4, List.of(), 0, new WindowCall(WindowCall.Kind.SUM, one, Frame.UP_TO_ROW, null, Type.BIGINT));
+        Frame previous = Frame.rows(Frame.Bound.at(-1), Frame.Bound.at(-1));
+        var earlier = new WindowStack.Call(
+                5,
+                List.of(),
+                0,
+                new WindowCall(
+                        WindowCall.Kind.FIRST, new Expression.Column(4, Type.BIGINT), previous, 1L, Type.BIGINT));
+        var total =
+                new WindowStack.Call(6, List.of(), 0, number.function().over(new Expression.Column(5, Type.BIGINT)));
+        Store.Ranking store = RankingRig.stack(1, sumOver(previous).order(), new WindowStack(List.of(number, earlier)));
+        var rig = new RankingRig(store, FED, work);
+        rig.attach(rig.additions(ones(0, 200_000)));
+        rig.reshape(store.withStack(new WindowStack(List.of(number, earlier, total))));
+        long read = work.rowsRead();
+        rig.apply(rig.additions(ones(200_000, 200_001)), Batches.allColumns());
+        assertThat(work.rowsRead() - read).isLessThan(300_000);
+        read = work.rowsRead();
+
+        List<WeightedBatch> changes = rig.apply(rig.additions(ones(200_001, 200_002)), Batches.allColumns());
+
+        assertThat(changes)
+                .singleElement()
+                .returns(1, WeightedBatch::size)
+                .returns(200_001L * 200_002 / 2, row -> row.get(6, 0));
+        assertThat(work.rowsRead() - read).isLessThan(250);
     }
 
     @Test

@@ -37,12 +37,17 @@ record StackReader(WindowLayer top, RowDesign store, String view) {
     private Expression result(WindowLayer layer, Term.Leaf leaf, Type type) {
         Atom.Ranked.Call call = layer.callOf(leaf);
         WindowCall shape = call.shape();
+        int peerKeys = layer.window().window().orElseThrow().peerKeys();
+        Frame frame = shape.frame();
+        // Where the written order leaves no ties, each row is its only peer.
+        if (peerKeys == layer.base().order().size()
+                && (frame.unit() == Frame.Unit.GROUPS
+                        || (frame.start().offset() == null && frame.end().offset() == null))) {
+            frame = Frame.rows(frame.start(), frame.end());
+        }
         return store.compute(
                 layer.within().stream().map(this::read).toList(),
-                shape.frame().unit() == Frame.Unit.ROWS
-                        ? 0
-                        : layer.window().window().orElseThrow().peerKeys(),
-                new WindowCall(
-                        shape.kind(), read(layer.flatInput(call.argument())), shape.frame(), shape.parameter(), type));
+                frame.unit() == Frame.Unit.ROWS ? 0 : peerKeys,
+                new WindowCall(shape.kind(), read(layer.flatInput(call.argument())), frame, shape.parameter(), type));
     }
 }
