@@ -15,7 +15,9 @@ import java.util.Map;
 import java.util.Random;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
@@ -30,7 +32,7 @@ class RandomStacksTest {
     private static final String TABLE =
             "CREATE TABLE t (id INT PRIMARY KEY, p BOOLEAN, a INT, n NUMERIC, s TEXT, ts TIMESTAMP);\n";
 
-    /** Each part of the graph, and what it may be. An edit draws one or two anew. */
+    /** Each part of the graph, and what it may be. An edit draws a few anew, and every other one the filter, which forks the stack. */
     private static final Map<String, List<String>> CHOICES = new TreeMap<>(Map.ofEntries(
             Map.entry("filter", List.of("true", "true", "a <> 3", "id % 7 > 0")),
             Map.entry(
@@ -134,9 +136,12 @@ class RandomStacksTest {
                 rig.epoch(writes.next(rig.live().catalog(), 150), 0);
                 for (int edit = 0; edit <= EDITS; edit++) {
                     migrate(rig, viewsOf(parts), random, writes, level.get());
+                    readPartOfAPartition(rig, key, parts.get("time"), random);
                     level.set(edit > 0 ? WindowStack.FEATURE_LEVEL : level.get());
                     for (String before = viewsOf(parts); viewsOf(parts).equals(before) || random.nextInt(3) == 0; ) {
-                        String part = random.nextInt(4) == 0 ? "filter" : pick(random, List.copyOf(CHOICES.keySet()));
+                        String part = edit % 2 == 1 && viewsOf(parts).equals(before)
+                                ? "filter"
+                                : pick(random, List.copyOf(CHOICES.keySet()));
                         parts.put(part, pick(random, CHOICES.get(part)));
                     }
                 }
@@ -169,6 +174,25 @@ class RandomStacksTest {
             if (step == 1) {
                 rig.release();
             }
+        }
+    }
+
+    /** In a CASE, the same condition narrows nothing. */
+    private static void readPartOfAPartition(PlannerRig rig, String key, String order, Random random) {
+        List<List<String>> times = rig.read("(SELECT ts FROM t WHERE ts IS NOT NULL) present");
+        for (int read = 0; read < 6 && !times.isEmpty(); read++) {
+            String condition = (key.isEmpty() ? "" : key + (key.equals("p") ? " = true AND " : " = 2 AND "))
+                    + Stream.generate(() -> (order.startsWith("ts")
+                                            ? "ts %s '" + pick(random, times).getFirst() + "'"
+                                            : "id / 9 %s " + random.nextInt(35))
+                                    .formatted(pick(random, List.of("=", "<", "<=", ">", ">="))))
+                            .limit(1 + random.nextInt(2))
+                            .collect(Collectors.joining(" AND "));
+            String view = pick(random, List.of("gaps", "numbered", "ends"));
+            assertThat(rig.read(view + " WHERE " + condition))
+                    .as("%s WHERE %s", view, condition)
+                    .containsExactlyInAnyOrderElementsOf(
+                            rig.read(view + " WHERE CASE WHEN " + condition + " THEN id END = id"));
         }
     }
 

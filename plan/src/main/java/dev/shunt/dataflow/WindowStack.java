@@ -38,6 +38,12 @@ public record WindowStack(List<Call> calls) {
             return columns;
         }
 
+        /** Whether a frame is unbounded, so that the pages of a large partition hold something for it. */
+        public boolean isFolded() {
+            return !function.frame().start().isBounded()
+                    || !function.frame().end().isBounded();
+        }
+
         public Call at(int otherColumn) {
             return new Call(otherColumn, within, peerKeys, function);
         }

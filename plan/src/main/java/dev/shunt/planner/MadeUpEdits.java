@@ -43,6 +43,7 @@ public final class MadeUpEdits {
                         new PlanOptions(false, false, false, Optional.empty()),
                         Precautions.NONE,
                         Set.of(),
+                        Set.of(),
                         firstFreeNumber)
                 .plan(live.sources(), new LiveState(live.catalog(), live.dataflow(), live.labels()));
     }

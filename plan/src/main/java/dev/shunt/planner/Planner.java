@@ -37,6 +37,7 @@ public final class Planner {
     private final GraphReader reader;
     private final GraphNormalizer normalizer;
     private final Precautions precautions;
+    private final Set<Identity> storedAnew;
 
     /** What {@link #prepareFor} has made, until one plan takes it. */
     private final AtomicReference<Prepared> prepared = new AtomicReference<>();
@@ -45,15 +46,16 @@ public final class Planner {
 
     /** For a cluster whose nodes all run this release. */
     public Planner() {
-        this(new GraphReader(), new GraphNormalizer(), Precautions.NONE);
+        this(new GraphReader(), new GraphNormalizer(), Precautions.NONE, Set.of());
     }
 
     /** @param featureLevel the cluster's, which may rise. Where a newer kind of store would only be faster, a plan does without it */
     public Planner(IntSupplier featureLevel) {
-        this(new GraphReader(), new GraphNormalizer(featureLevel), Precautions.NONE);
+        this(new GraphReader(), new GraphNormalizer(featureLevel), Precautions.NONE, Set.of());
     }
 
-    private Planner(GraphReader reader, GraphNormalizer normalizer, Precautions precautions) {
+    private Planner(GraphReader reader, GraphNormalizer normalizer, Precautions precautions, Set<Identity> storedAnew) {
+        this.storedAnew = storedAnew;
         this.reader = reader;
         this.normalizer = normalizer;
         this.precautions = precautions;
@@ -61,7 +63,12 @@ public final class Planner {
 
     /** A planner that takes these precautions, and shares what this one remembers of the last graph. */
     public Planner taking(Precautions others) {
-        return new Planner(reader, normalizer, others);
+        return new Planner(reader, normalizer, others, storedAnew);
+    }
+
+    /** One that builds the stores of these contents from nothing, whatever is live, and whichever precautions it takes. */
+    public Planner storingAnew(Set<Identity> stores) {
+        return new Planner(reader, normalizer, precautions, stores);
     }
 
     /** Does ahead of time what the next plan from this version would begin with. It changes no plan. */
@@ -138,6 +145,7 @@ public final class Planner {
                                 _ -> List.of(),
                                 options,
                                 precautions,
+                                storedAnew,
                                 Set.of(),
                                 firstFreeNumber)
                         .plan(sources, stateOf(bare)));
@@ -168,6 +176,7 @@ public final class Planner {
                                             sharing -> sameText ? List.of() : formsOf(live, sharing),
                                             options,
                                             precautions,
+                                            storedAnew,
                                             stopping,
                                             firstFreeNumber)
                                     .plan(desired, stateOf(live))),

@@ -62,6 +62,7 @@ final class Planning {
     private final BaseTables base;
     private final List<NormalView> views;
     private final Set<String> refreshed;
+    private final Set<Identity> storedAnew;
     private final Set<String> settled;
     private final Set<String> stopping;
     private final Precautions precautions;
@@ -79,12 +80,14 @@ final class Planning {
             Function<SharedGroups, List<NormalView>> liveForms,
             PlanOptions options,
             Precautions precautions,
+            Set<Identity> storedAnew,
             Set<String> stopping,
             int firstFreeNumber) {
         this.stopping = stopping;
         this.featureLevel = normalizer.featureLevel();
         this.precautions = precautions;
         this.live = live;
+        this.storedAnew = storedAnew;
         this.designsAll = options.fullRefresh() || !stopping.isEmpty() || !precautions.equals(Precautions.NONE);
         this.nextNumber = firstFreeNumber;
         this.base =
@@ -203,7 +206,7 @@ final class Planning {
                 state,
                 tables,
                 designed.blueprint.designs(),
-                refreshed,
+                design -> refreshed.contains(design.view()) || storedAnew.contains(design.id()),
                 stopping,
                 precautions.avoided(),
                 notRecomputed,
@@ -215,7 +218,8 @@ final class Planning {
         Map<String, Reading> readings = bind(designed, _ -> true, placer);
         return new Placed(
                 readings,
-                placer.transition(edgesOf(readings), checksOf(readings), edited(), retainMillis > 0, featureLevel));
+                placer.transition(
+                        edgesOf(readings), checksOf(readings), edited(), refreshed, retainMillis > 0, featureLevel));
     }
 
     private static Map<String, Reading> bind(Designed designed, Predicate<String> wanted, Placer placer) {

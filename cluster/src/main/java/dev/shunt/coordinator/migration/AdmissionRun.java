@@ -18,10 +18,12 @@ import dev.shunt.coordinator.term.Spans;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.estimate.AddedFolds;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
 import dev.shunt.estimate.PatchRisk;
 import dev.shunt.estimate.SourceFillCost;
+import dev.shunt.estimate.sample.Depth;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Migration;
 import dev.shunt.ledger.Restart;
@@ -31,6 +33,7 @@ import dev.shunt.planner.Planner;
 import dev.shunt.planner.Precautions;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Refusal;
+import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.reuse.Shortcut;
 import dev.shunt.rehearsal.FallbackPlanner;
 import dev.shunt.rehearsal.RehearsingPlanner.Rehearsed;
@@ -62,7 +65,7 @@ final class AdmissionRun {
 
     private final Means means;
     private final LeaderTerm term;
-    private final Plans plans;
+
     private final Estimator estimator;
     private final SourceFills fills;
     private final KeyCounter keys;
@@ -73,6 +76,9 @@ final class AdmissionRun {
     private final Look look;
     private final Function<PlannedChange, List<Blocker>> blockers;
     private final Spans spans;
+
+    /** Once some stacks are to be stored anew, every later plan does so. */
+    private volatile Plans plans;
 
     AdmissionRun(
             Means means,
@@ -169,7 +175,32 @@ final class AdmissionRun {
                 && (ended.isEmpty() || ended.getLast().phase() != Phase.ROLLED_BACK);
     }
 
+    /** The partitions of the stacks that gain a fold are measured beside the estimate, which stands unless they are large. */
     private CompletableFuture<Admission> estimate(PlannedChange planned) {
+        AddedFolds folds = AddedFolds.of(journal.live(), planned.plan());
+        CompletableFuture<Admission> inPlace = estimateAsItIs(planned);
+        if (folds.sampled().isEmpty()) {
+            return inPlace;
+        }
+        Depth depth = AddedFolds.depth(term.shape().shardCount());
+        return CompletableFuture.completedFuture(folds.sampled())
+                .thenComposeAsync(stores -> means.surveyor().survey(stores, depth), term.loop())
+                .thenApply(survey -> folds.toStoreAnew(survey.observations().samples(), survey.complete()))
+                .thenComposeAsync(large -> large.isEmpty() ? inPlace : storingAnew(large, planned), means.background());
+    }
+
+    private CompletableFuture<Admission> storingAnew(Set<Identity> stacks, PlannedChange planned) {
+        plans = new Plans(term, plans.planner().storingAnew(stacks));
+        Plan plan = plans.plan(journal, planned.plan().next().sources(), request.options())
+                .withObstacle(
+                        Set.of(ChangeClass.GREEN), "its partitions are too large to gain a window function in place");
+        Plan sound = planned.awaitsRehearsal()
+                ? plan
+                : plans.saferThan(plan, journal, request).orElse(plan);
+        return estimateAsItIs(planned.carriedOutBy(sound, journal.live()));
+    }
+
+    private CompletableFuture<Admission> estimateAsItIs(PlannedChange planned) {
         Plan plan = planned.plan();
         Optional<String> tooNew = term.tooNew(plan);
         if (tooNew.isPresent()) {

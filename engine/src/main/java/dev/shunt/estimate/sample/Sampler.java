@@ -140,6 +140,7 @@ final class Sampler {
         BatchCursor cursor = trace.read(List.of(range), new BitSet(), work);
         int count = 0;
         double shown = 0;
+        Optional<Long> partitionRows = Optional.empty();
         for (WeightedBatch batch; count <= NEIGHBOURS && (batch = cursor.next()) != null; ) {
             for (int row = 0; count <= NEIGHBOURS && row < batch.size(); row++, count++) {
                 if (count == NEIGHBOURS) {
@@ -147,6 +148,10 @@ final class Sampler {
                 } else if (store instanceof Store.Ranking ranking
                         && ranking.limit().isPresent()) {
                     shown += Math.min(1, (double) ranking.limit().getAsLong() / rowsOfPartition(batch, row));
+                } else if (count == 0
+                        && store instanceof Store.Ranking ranking
+                        && ranking.stack().isPresent()) {
+                    partitionRows = Optional.of(rowsOfPartition(batch, row));
                 }
             }
         }
@@ -158,7 +163,8 @@ final class Sampler {
                 encoded,
                 shown == 0 ? weight * found.weight() : weight * shown / Math.max(1, encoded.size()),
                 stride,
-                storedRowBytes());
+                storedRowBytes(),
+                partitionRows);
     }
 
     /** Of the largest run, as the newest rows are not packed yet. */

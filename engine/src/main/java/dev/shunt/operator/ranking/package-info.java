@@ -8,5 +8,7 @@
  *   <li>Any other large partition is cut into pages, each of which knows the running results at its ends. So only the pages
  *       around a change are computed.
  * </ul>
+ *
+ * <p>The calls of a stack read each other's results, so the {@code Stack} classes follow a change through them in turn, over pages of their own.
  */
 package dev.shunt.operator.ranking;

@@ -17,27 +17,28 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.Predicate;
 
 /** Gives each design a real store, after those that it reads. */
 public final class Placer {
     private final ReuseState reuse;
-    private final Set<String> refreshed;
+    private final Predicate<Design> isBuiltAnew;
     private final Set<Identity> notRecomputed;
     private final Map<StoreId, Design> designs = new HashMap<>();
     private final Map<StoreId, PlacedStore> placements = new HashMap<>();
 
-    /** The stores of the {@code refreshed} views are built anew, whatever is live. The {@code unpatched} get no forks. */
+    /** Some stores are built anew, whatever is live. The {@code unpatched} get no forks. */
     public Placer(
             LiveState live,
             Collection<Store.Table> tables,
             List<Design> all,
-            Set<String> refreshed,
+            Predicate<Design> isBuiltAnew,
             Set<String> unpatched,
             Set<Shortcut> avoided,
             Set<Identity> notRecomputed,
             IntSupplier numbers) {
         this.reuse = new ReuseState(live, unpatched, avoided, numbers);
-        this.refreshed = refreshed;
+        this.isBuiltAnew = isBuiltAnew;
         this.notRecomputed = notRecomputed;
         for (Store.Table table : tables) {
             reuse.circuit().put(table);
@@ -69,6 +70,7 @@ public final class Placer {
             Map<String, List<Edge>> readers,
             Collection<StoreId> checks,
             Set<String> edited,
+            Set<String> refreshed,
             boolean retain,
             int featureLevel) {
         return new Transition(reuse, readers, checks, edited, refreshed, retain, featureLevel);
@@ -108,7 +110,7 @@ public final class Placer {
     }
 
     private PlacedStore place(Design design) {
-        boolean anew = refreshed.contains(design.view());
+        boolean anew = isBuiltAnew.test(design);
         return switch (design) {
             case GroupDesign groups -> {
                 var wanted = new WantedGroups(
