@@ -368,6 +368,15 @@ public final class Ledger implements LogApplier {
         return rowsAfter(latest().point());
     }
 
+    /** Whether any load is under way in parts, has reserved its place, or has rows after the point. */
+    public synchronized boolean hasLoadsAfter(CommitPoint point) {
+        return hasLargeLoad()
+                || locks().isPresent()
+                || transactions.backlog().loadAt(point).isPresent()
+                || transactions.backlog().hasLargeLoadAfter(point)
+                || transactions.backlog().filedRowsAfter(point) > 0;
+    }
+
     public synchronized long unpublishedFiledRows() {
         return transactions.backlog().filedRowsAfter(latest().point());
     }

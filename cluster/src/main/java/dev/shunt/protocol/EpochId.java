@@ -17,4 +17,9 @@ public record EpochId(long generation, long number) implements Comparable<EpochI
     public int compareTo(EpochId other) {
         return ORDER.compare(this, other);
     }
+
+    /** Whether it stands for the checkpoint from which its generation starts. That is never published, and serves only to count rows. */
+    public boolean isOpening() {
+        return number == 0;
+    }
 }

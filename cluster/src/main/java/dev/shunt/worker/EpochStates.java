@@ -46,7 +46,9 @@ final class EpochStates {
     }
 
     EpochState newest() {
-        return Optional.ofNullable(states.lastEntry())
+        return states.reversed().entrySet().stream()
+                .filter(state -> !state.getKey().isOpening())
+                .findFirst()
                 .orElseThrow(EpochState::lost)
                 .getValue();
     }

@@ -126,6 +126,9 @@ final class GenerationRun {
         return opened.thenRunAsync(
                 () -> {
                     checkNotEnded();
+                    var opening = new HashMap<ShardId, StateSnapshot>();
+                    states.forEach((shard, state) -> opening.put(shard, state.seal()));
+                    epochs.add(sealed, new EpochState(opening, Map.of()), true);
                     engine = new Engine(
                             transport.self(),
                             start.leaders(),

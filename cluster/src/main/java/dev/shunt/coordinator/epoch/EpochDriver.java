@@ -65,6 +65,7 @@ final class EpochDriver {
     private final WriteWindow window;
     private final LargeLoadFeed loadFeed;
     private final LostRows.Marks scanMarks;
+    private final Checkpoint from;
 
     private EpochId epoch;
     private CommitPoint point;
@@ -83,6 +84,7 @@ final class EpochDriver {
 
     private EpochsWait waitsFor = EpochsWait.WORKERS;
     private boolean busy = true;
+    private boolean started;
     private boolean caughtUp;
 
     /** The held migrations that the last epoch could serve. */
@@ -131,6 +133,7 @@ final class EpochDriver {
         dataflows = new DataflowSender(workers);
         loadFeed = new LargeLoadFeed(term, workers, pace);
         epoch = new EpochId(workers.generation().number(), 0);
+        this.from = from;
         point = from.point();
         writesTakenAt = term.loop().now();
     }
@@ -147,8 +150,16 @@ final class EpochDriver {
         return loadFeed.servesFrom();
     }
 
-    void ready() {
+    /** All members have opened their shards. */
+    void start() {
+        started = true;
         busy = false;
+    }
+
+    /** The point of the generation's {@linkplain EpochId#isOpening opening}, while all members have that and the log has all after it. */
+    Optional<CommitPoint> opening() {
+        return Optional.of(from.point())
+                .filter(_ -> started && term.state().checkpoint().equals(from));
     }
 
     Handover handover() {
@@ -246,7 +257,7 @@ final class EpochDriver {
         } else {
             busy = true;
             stamper.cut();
-            checkpoints.cut(epoch, point, this::ready);
+            checkpoints.cut(epoch, point, () -> busy = false);
         }
     }
 

@@ -6,18 +6,26 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Generation;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.log.ReplicatedLog;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Publication;
+import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.Collection;
 import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
@@ -95,6 +103,33 @@ public final class Generations {
     /** The one that reads go to. Until it has published, a generation that follows no failure leaves them to its predecessor. */
     public Optional<Generation> readable() {
         return isServing() ? Optional.of(term.state().generation()) : predecessor;
+    }
+
+    /**
+     * The checkpoint that the running generation has opened, as if it were an epoch. With the log's later writes it tells which keys have
+     * rows, so a DELETE need not wait for the replay. Empty unless the checkpoint has these tables' own rows, and no load is in between.
+     */
+    public Optional<Frontier> openingFor(Collection<StoreId> tables) {
+        if (term.shape().featureLevel() < 6) {
+            return Optional.empty();
+        }
+        GraphVersion live = term.state().journal().live();
+        Map<StoreId, Store> stores = live.dataflow().storesById();
+        return running.flatMap(driver -> driver.opening()
+                .filter(point -> !term.ledger().hasLoadsAfter(point))
+                .filter(_ -> tables.stream()
+                        .allMatch(id -> stores.get(id) instanceof Store.Table table
+                                && table.forkOf().isEmpty()))
+                .map(point -> new Frontier(
+                        new Publication(
+                                new EpochId(driver.workers().generation().number(), 0),
+                                point,
+                                live.number(),
+                                List.of(),
+                                Optional.empty(),
+                                List.of(),
+                                List.of()),
+                        leadersOf(driver))));
     }
 
     /** Says which dataflow is likely to be the next, so that its first epoch need not wait for it to be compiled. */
@@ -312,6 +347,6 @@ public final class Generations {
                         ToWorker.START,
                         (_, fence) -> new ToWorker.StartGeneration(
                                 fence, workers.generation().number(), leaders, from.id()),
-                        _ -> driver.ready()));
+                        _ -> driver.start()));
     }
 }

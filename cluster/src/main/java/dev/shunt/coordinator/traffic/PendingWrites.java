@@ -32,6 +32,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /** Tells a gateway what has been committed to some keys beyond the newest epoch, so that it need not wait for the next. */
 public final class PendingWrites {
@@ -60,17 +61,24 @@ public final class PendingWrites {
     }
 
     public CompletableFuture<Pending> find(FindPending request) {
+        List<StoreId> tables =
+                request.tables().stream().map(keys -> keys.bounds().table()).toList();
         return ask(
+                () -> reads.findForKeysOf(tables),
                 PendingWrites::noneIfEpochsHaveStopped,
                 (frontier, locks, beforeLoad) -> keys(request, frontier, locks, beforeLoad));
     }
 
     public CompletableFuture<PendingChanges> findRows(HashedKeys keys) {
-        return ask(PendingWrites::rethrow, (frontier, _, _) -> rows(keys, frontier.orElseThrow()));
+        return ask(
+                () -> reads.find(FindFrontier.latest(CommitPoint.START, false)),
+                PendingWrites::rethrow,
+                (frontier, _, _) -> rows(keys, frontier.orElseThrow()));
     }
 
     public CompletableFuture<Boolean> mayHaveBeenReplaced(KeysRead counted) {
         return ask(
+                () -> reads.findForKeysOf(List.of()),
                 PendingWrites::noneIfEpochsHaveStopped,
                 (_, _, _) -> term.ledger().mayHaveBeenReplaced(counted));
     }
@@ -100,8 +108,10 @@ public final class PendingWrites {
 
     /** The frontier comes once the lead has been confirmed, so the ledger then has every write that was acknowledged. */
     private <T> CompletableFuture<T> ask(
-            Function<Throwable, Optional<Frontier>> withoutFrontier, Answerer<T> answerer) {
-        return reads.find(FindFrontier.latest(CommitPoint.START, false))
+            Supplier<CompletableFuture<Frontier>> find,
+            Function<Throwable, Optional<Frontier>> withoutFrontier,
+            Answerer<T> answerer) {
+        return find.get()
                 .thenApply(Optional::of)
                 .exceptionally(withoutFrontier)
                 .thenComposeAsync(
@@ -110,7 +120,7 @@ public final class PendingWrites {
                             Runnable again = () -> Futures.forward(
                                     term.hasEnded()
                                             ? CompletableFuture.failedFuture(LeaderTerm.notCoordinator())
-                                            : ask(withoutFrontier, answerer),
+                                            : ask(find, withoutFrontier, answerer),
                                     answer);
                             questions.add(() -> attempt(frontier, answerer, answer, again));
                             if (questions.size() == 1) {
@@ -151,6 +161,10 @@ public final class PendingWrites {
         // The log moves on meanwhile, so a checkpoint may have passed the frontier.
         if (unindexed.isEmpty()
                 || term.hasEnded()
+                || frontier.map(Frontier::publication)
+                        .filter(found ->
+                                found.epoch().isOpening() && term.ledger().hasLoadsAfter(found.point()))
+                        .isPresent()
                 || !locks.equals(term.ledger().locks())) {
             term.loop().schedule(RETRY_DELAY, again);
         } else {

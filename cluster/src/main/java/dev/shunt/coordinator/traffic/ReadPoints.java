@@ -3,6 +3,7 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Generation;
 import dev.shunt.protocol.Interim;
@@ -29,7 +30,9 @@ import java.util.function.Supplier;
 public final class ReadPoints {
     private static final Duration LONGEST_WAIT = Duration.ofSeconds(20);
 
-    private record Question(FindFrontier request, Duration since, CompletableFuture<Frontier> answer) {}
+    /** @param keysOf present if the asker only needs to know which keys of these tables have rows */
+    private record Question(
+            FindFrontier request, Optional<List<StoreId>> keysOf, Duration since, CompletableFuture<Frontier> answer) {}
 
     private record Confirmed(Question question, CommitPoint atLeast) {}
 
@@ -49,7 +52,16 @@ public final class ReadPoints {
     }
 
     public CompletableFuture<Frontier> find(FindFrontier request) {
-        var question = new Question(request, term.loop().now(), new CompletableFuture<>());
+        return ask(request, Optional.empty());
+    }
+
+    /** During a failover this may be older than the published one, so the log's later writes must be laid over it. */
+    CompletableFuture<Frontier> findForKeysOf(List<StoreId> tables) {
+        return ask(FindFrontier.latest(CommitPoint.START, false), Optional.of(tables));
+    }
+
+    private CompletableFuture<Frontier> ask(FindFrontier request, Optional<List<StoreId>> keysOf) {
+        var question = new Question(request, keysOf, term.loop().now(), new CompletableFuture<>());
         unconfirmed.add(question);
         confirm();
         return question.answer;
@@ -63,7 +75,7 @@ public final class ReadPoints {
     public void review() {
         confirm();
         if (!confirmed.isEmpty()) {
-            generations.readable().ifPresent(this::answer);
+            generations.readable().ifPresentOrElse(this::answer, this::answerFromTheOpening);
         }
         generations
                 .internalError()
@@ -87,6 +99,14 @@ public final class ReadPoints {
     public void refuseAll() {
         refuse(unconfirmed);
         refuse(confirmed.stream().map(Confirmed::question).toList());
+    }
+
+    private void answerFromTheOpening() {
+        confirmed.removeIf(waiting -> waiting.question
+                .keysOf
+                .flatMap(generations::openingFor)
+                .filter(waiting.question.answer::complete)
+                .isPresent());
     }
 
     private void answer(Generation generation) {
