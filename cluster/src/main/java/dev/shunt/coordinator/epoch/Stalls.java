@@ -10,10 +10,10 @@ import java.util.List;
 /** Tells by the clock alone that a new write may not show in time, whatever the cause. It waits for the running epoch, and for its own. */
 final class Stalls {
     /** Two such epochs still fit into the 10 s. */
-    private static final Duration LONGEST_EPOCH = Duration.ofSeconds(4);
+    private static final Duration LONGEST_EPOCH = Duration.ofMillis(4_500);
 
     /** For a backlog that many quick epochs work off. */
-    private static final Duration LONGEST_LAG = LONGEST_EPOCH.multipliedBy(2);
+    private static final Duration LONGEST_LAG = Duration.ofSeconds(8);
 
     private record Commit(CommitPoint point, Duration at) {}
 

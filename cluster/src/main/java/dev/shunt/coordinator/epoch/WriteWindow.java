@@ -59,7 +59,12 @@ public final class WriteWindow {
 
     private double runningWorkSeconds;
     private long fullEpochRows = FIRST_EPOCH_ROWS;
-    private boolean cold;
+
+    /** Whether that work includes more than the rows' usual cost. */
+    private boolean inflated;
+
+    private boolean measured = true;
+    private boolean lastWasOverfull;
     private boolean replaying = true;
     private boolean recovering = true;
     private boolean canBeSaved = true;
@@ -176,17 +181,23 @@ public final class WriteWindow {
 
     /** @param isCold whether it is its generation's first, or brings a new dataflow */
     void epochStarted(CommitPoint end, boolean isCold) {
-        cold |= isCold;
+        inflated |= isCold;
         takeUpTo(end);
     }
 
     /** What the running epoch has cost so far. */
     void epochHasCost(EpochCost cost) {
         runningWorkSeconds = cost.workSeconds();
+        measured = cost.measured();
     }
 
     void epochEnded(Stretch writes, EpochCost cost) {
         runningWorkSeconds = 0;
+        measured = cost.measured();
+        boolean overfull = cost.workSeconds() > WindowFill.EPOCH_SECONDS;
+        // The clock cannot tell dear rows from a slow barrier, so it raises the prices only if it does so twice.
+        inflated |= !measured && !(overfull && lastWasOverfull);
+        lastWasOverfull = overfull;
         if (writes.largeLoadRows() == 0) {
             endedWorkSeconds += cost.workSeconds();
         } else if (runningRows.total() >= writes.largeLoadRows()) {
@@ -194,7 +205,7 @@ public final class WriteWindow {
         } else {
             // Most of the work was the load's, whose parts have their own size. The others' rows pass at their price.
             endedWorkSeconds += Math.min(cost.workSeconds(), prices.secondsFor(runningRows.byTable()));
-            cold = true;
+            inflated = true;
         }
         if (writes.endsTransaction()) {
             settle(writes.end());
@@ -264,7 +275,7 @@ public final class WriteWindow {
     /** An epoch that has already cost more than was expected shows that the prices are so many times too low. */
     private double overrun() {
         double expected = prices.secondsFor(runningRows.byTable()) + (replaying ? sinceCut.secondsApart() : 0);
-        double allowed = Math.max(TELLING_SECONDS, expected) * (cold ? TIMES_WHEN_COLD : 1);
+        double allowed = Math.max(TELLING_SECONDS, expected) * (inflated || !measured ? TIMES_WHEN_COLD : 1);
         return Math.max(1, (endedWorkSeconds + runningWorkSeconds) / allowed);
     }
 
@@ -281,7 +292,7 @@ public final class WriteWindow {
     /** A replay also computes rows that have left {@code running} long ago, so its work teaches nothing. */
     private void settle(CommitPoint end) {
         if (runningRows.total() > 0) {
-            if (replaying || cold) {
+            if (replaying || inflated) {
                 prices.learnIfCheap(runningRows.byTable(), endedWorkSeconds);
             } else {
                 prices.learn(runningRows.byTable(), endedWorkSeconds);
@@ -298,7 +309,7 @@ public final class WriteWindow {
         running.forEach(write -> runningRows.remove(write.size));
         running.clear();
         endedWorkSeconds = 0;
-        cold = false;
+        inflated = false;
         replaying = !end.covers(computed);
         computed = replaying ? computed : end;
     }

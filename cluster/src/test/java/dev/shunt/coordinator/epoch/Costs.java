@@ -3,6 +3,7 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.EpochWork;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 
@@ -16,8 +17,8 @@ final class Costs {
     }
 
     /** At feature level 5. */
-    static EpochCost unmeasured(double took) {
-        return EpochCost.of(seconds(took), List.of(Optional.empty()));
+    static EpochCost unmeasured(double took, int nodes) {
+        return EpochCost.of(seconds(took), Collections.nCopies(nodes, Optional.empty()));
     }
 
     static Duration seconds(double seconds) {

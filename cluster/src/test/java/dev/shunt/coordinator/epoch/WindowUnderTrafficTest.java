@@ -29,6 +29,7 @@ class WindowUnderTrafficTest {
     private final SplittableRandom random = new SplittableRandom(1);
     private boolean measured = true;
     private boolean saving = true;
+    private int nodes = 1;
     private double now;
     private long committed;
     private long computed;
@@ -114,6 +115,20 @@ class WindowUnderTrafficTest {
         rowsThatBecomeCostlyDoNotPassForBarriers(row, false);
     }
 
+    /** Each wrong guess would make rows seem dearer, and the next epoch smaller. */
+    @Test
+    void theUsualBarriersOfManyNodesDoNotStarveWritersThenEither() {
+        nodes = 10;
+        measured = false;
+        saving = false;
+        warmUp(0.5);
+        heldBack = 0;
+
+        run(200, 1, CHEAP);
+
+        assertThat(heldBack / (200 * RATE)).isLessThan(0.35);
+    }
+
     /** The first rows of a table wait until they have a price. */
     private void warmUp(double barriers) {
         run(4, barriers, CHEAP);
@@ -160,7 +175,7 @@ class WindowUnderTrafficTest {
     }
 
     private EpochCost cost(double took, double work) {
-        return measured ? Costs.of(took - work, work) : Costs.unmeasured(took);
+        return measured ? Costs.of(took - work, work) : Costs.unmeasured(took, nodes);
     }
 
     private Duration clock() {

@@ -93,10 +93,10 @@ class WriteWindowTest {
     }
 
     @Test
-    void answersWaitOnceNothingHasShownForFourSecondsAndUntilEpochsAreQuickAgain() {
+    void answersWaitOnceNothingHasShownForSecondsAndUntilEpochsAreQuickAgain() {
         window.committed(new CommitPoint(1), size(TABLE, 1), Duration.ZERO);
-        assertThat(window.isStalled(Duration.ofMillis(3_999))).isFalse();
-        assertThat(window.isStalled(Duration.ofSeconds(4))).isTrue();
+        assertThat(window.isStalled(Duration.ofMillis(4_499))).isFalse();
+        assertThat(window.isStalled(Duration.ofMillis(4_500))).isTrue();
 
         window.committed(new CommitPoint(2), size(TABLE, 1), Duration.ofSeconds(5));
         window.published(new CommitPoint(1), 0, Duration.ofSeconds(6));
