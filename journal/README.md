@@ -64,6 +64,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Join order and keys without statistics](store-layout.md)
 - [Sharing joins and their indexes among views](sharing-joins.md)
 - [The live layout is the default](live-layout.md)
+- [Fork, then compare](fork-then-compare.md)
 - [Getting new state from old](patches-and-roll-ups.md)
 - [A join that only drops rows is a filter; other groups are computed again into a fork](joins-as-filters.md)
 - [Several edits at once, long lists and chains, and the premises that were left](edits-together.md)

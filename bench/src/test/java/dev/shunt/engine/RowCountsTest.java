@@ -7,9 +7,11 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.Snapshot;
+import dev.shunt.estimate.EstimateRig;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Precautions;
 import dev.shunt.rehearsal.RehearsalOutcome;
 import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.rehearsal.SampleCheck;
@@ -22,9 +24,11 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -61,13 +65,13 @@ class RowCountsTest {
         Path folder = Path.of("examples", example);
         Workload definitions = Workload.read(folder, 0, 1);
         Plan tables = planner.plan(GraphVersion.EMPTY, definitions.baseTables(), OPTIONS, 1);
-        var steps = new ArrayList<>(List.of(step("first-build", tables, definitions.graph())));
-        for (Workload.Change change : definitions.changes()) {
-            steps.add(step(change.name(), steps.getLast().plan, change.graph()));
-        }
+        var changes = new LinkedHashMap<>(Map.of("first-build", definitions.graph()));
+        definitions.changes().forEach(change -> changes.put(change.name(), change.graph()));
+        // The plans are chosen from samples of the larger size.
+        var steps = new ArrayList<Step>();
         var bySize = new ArrayList<List<Counts>>();
-        for (long rows : SIZES) {
-            bySize.add(carryOut(Workload.read(folder, rows, 1), tables, steps));
+        for (long rows : SIZES.reversed()) {
+            bySize.addFirst(carryOut(Workload.read(folder, rows, 1), tables, changes, steps));
         }
         var lines = new ArrayList<>(HEADER.lines().toList());
         for (int index = 0; index < steps.size(); index++) {
@@ -92,8 +96,10 @@ class RowCountsTest {
         }
     }
 
-    private Step step(String name, Plan live, List<SourceFile> sources) {
-        Plan plan = planner.plan(live.next(), sources, OPTIONS, live.nextFreeNumber());
+    private Step step(String name, Plan live, List<SourceFile> sources, EngineRig rig) {
+        Function<Precautions, Plan> planning =
+                precautions -> planner.taking(precautions).plan(live.next(), sources, OPTIONS, live.nextFreeNumber());
+        Plan plan = EstimateRig.withForksChosen(rig, live.next(), planning.apply(Precautions.NONE), planning);
         Graph graph = planner.read(sources);
         var rehearser = new Rehearser(live.next(), plan, graph);
         assertThat(rehearser.rehearse(Duration.ofMinutes(5))).isInstanceOf(RehearsalOutcome.Passed.class);
@@ -106,7 +112,9 @@ class RowCountsTest {
                         .toList());
     }
 
-    private static List<Counts> carryOut(Workload workload, Plan tables, List<Step> steps) {
+    /** Plans the steps that are not there yet. */
+    private List<Counts> carryOut(
+            Workload workload, Plan tables, Map<String, List<SourceFile>> changes, List<Step> steps) {
         try (EngineRig rig = EngineRig.inMemory(2, 4, 1)) {
             rig.write(
                     tables.next().dataflow(),
@@ -114,7 +122,12 @@ class RowCountsTest {
                             .firstRows()
                             .toList());
             var counts = new ArrayList<Counts>();
-            for (Step step : steps) {
+            for (Map.Entry<String, List<SourceFile>> change : changes.entrySet()) {
+                if (steps.size() == counts.size()) {
+                    steps.add(step(
+                            change.getKey(), steps.isEmpty() ? tables : steps.getLast().plan, change.getValue(), rig));
+                }
+                Step step = steps.get(counts.size());
                 Sample sample = sample(step, rig);
                 long readBefore = rig.rowsRead();
                 EpochOutcome outcome = rig.fill(step.plan.transition(), Long.MAX_VALUE);

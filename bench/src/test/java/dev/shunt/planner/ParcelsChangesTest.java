@@ -41,7 +41,7 @@ class ParcelsChangesTest {
         }
 
         built.values().removeIf(count -> count == 0);
-        assertThat(built).isEqualTo(Map.of("first", 21L, "05", 1L, "08", 2L, "11", 4L));
+        assertThat(built).isEqualTo(Map.of("first", 21L, "05", 1L, "08", 2L, "11", 3L));
     }
 
     /** Views are laid out in an order that goes by their names, and each shares what those before it have. */

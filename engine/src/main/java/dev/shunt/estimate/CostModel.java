@@ -127,9 +127,8 @@ public final class CostModel {
         return (seconds - epochSeconds) * speed.doubt() + epochSeconds * Speed.LEAST_DOUBT + FAILOVER_SECONDS;
     }
 
-    /** About what a plan without patches would gain. Where every row differs, a patch computes the old rows as well as the new. */
-    public double secondsLostToPatches() {
-        return secondsFor(count.stepsLostToPatches());
+    public ForkChoice forkChoice() {
+        return ForkChoice.of(plan, count.hopeful(), this::secondsFor);
     }
 
     public Forecast forecast() {

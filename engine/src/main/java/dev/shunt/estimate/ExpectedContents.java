@@ -16,11 +16,13 @@ import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.LookupSample;
 import dev.shunt.estimate.sample.Sample;
+import dev.shunt.estimate.sample.SampleDistance;
 import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.estimate.sample.StandInResults;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Home;
 import dev.shunt.planner.wiring.Exclusions;
+import dev.shunt.value.Type;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -31,11 +33,15 @@ import java.util.OptionalDouble;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Samples of what each store and source will hold once the fills have finished. */
 final class ExpectedContents {
     /** A sample of a join is made up, and cannot show which few rows it lacks. */
     private static final double LEAST_UNCANCELLED_ACROSS_SOURCES = 0.02;
+
+    /** The size of a join is a rough guess. */
+    private static final double LEAST_RATIO_OF_EQUAL_SIZES = 0.25;
 
     private final Scope scope;
     private final int shards;
@@ -241,6 +247,38 @@ final class ExpectedContents {
         return gross == 0
                 ? 1
                 : Math.max(least, net.values().stream().mapToDouble(Math::abs).sum() / gross);
+    }
+
+    /** Whether fills retract all the rows of some source, and give those of another. */
+    static boolean exchangesSources(List<StoreInput> inputs) {
+        return fills(inputs, true)
+                        .anyMatch(old -> fills(inputs, false)
+                                .noneMatch(given ->
+                                        given.flow().source().equals(old.flow().source())))
+                && fills(inputs, false).findAny().isPresent();
+    }
+
+    /** For such inputs, the least that {@link #uncancelledShare} could be with samples of the same rows. */
+    double leastUncancelledShare(Store.Derived fork, List<StoreInput> inputs) {
+        Sample old = fills(inputs, true).map(this::givenBy).reduce(Sample.EMPTY, Sample::plus);
+        Sample given = fills(inputs, false).map(this::givenBy).reduce(Sample.EMPTY, Sample::plus);
+        if (fork instanceof Store.Groups groups) {
+            return Math.max(
+                    LEAST_UNCANCELLED_ACROSS_SOURCES, SampleDistance.between(old, given, groups.keyWidth(), true));
+        }
+        double sizes = Math.min(old.size(), given.size()) / Math.max(1, Math.max(old.size(), given.size()));
+        return Math.max(
+                sizes < LEAST_RATIO_OF_EQUAL_SIZES ? 1 - sizes : LEAST_UNCANCELLED_ACROSS_SOURCES,
+                SampleDistance.between(
+                        old, given, inputs.getFirst().flow().columns().size(), false));
+    }
+
+    private static Stream<StoreInput> fills(List<StoreInput> inputs, boolean retracting) {
+        return inputs.stream()
+                .filter(input -> input.fill().isPresent()
+                        && retracting
+                                == (input.flow().copies() instanceof Expression.Constant(Long copies, Type _)
+                                        && copies < 0));
     }
 
     /** Those of the rows that an input gives, negative where it retracts them. */

@@ -93,8 +93,16 @@ final class WorkCount {
 
         double steps;
 
-        /** The same if a fork were built anew, from the inputs that keep it fresh. */
-        double stepsWithoutPatch;
+        /** For a fork, the same with its scans. */
+        double stepsAsFork;
+
+        /** Likewise if it were built from nothing, from the inputs that will keep it fresh. */
+        double stepsAnew;
+
+        /** For a fork, the rows that it is fed to retract or insert, less those that cancel, and those that a build would be fed. */
+        double rowsPatched;
+
+        double rowsAnew;
 
         /** Those that it starts with, or if it is new, those that it ends with. */
         double rows;
@@ -136,6 +144,9 @@ final class WorkCount {
 
         Skew skew = Skew.NONE;
 
+        /** Whether it retracts the rows of one source and takes those of another, whose samples cannot cancel. */
+        private boolean mayDifferLess;
+
         /** Writers change the store too while the migration runs. */
         double rowsWrittenIn(double seconds) {
             return rowsWritten + changesPerSecond * seconds;
@@ -158,15 +169,43 @@ final class WorkCount {
     private int stages;
     private double charge;
     private final Map<Integer, Double> chargeByStage = new HashMap<>();
-    private double stepsLostToPatches;
+    private final boolean isHopeful;
 
     WorkCount(Scope scope, Observations observed, Budget budget, ExpressionTimer timer) {
+        this(scope, observed, new ExpectedContents(scope, observed, budget), timer);
+    }
+
+    private WorkCount(Scope scope, Observations observed, ExpectedContents contents, ExpressionTimer timer) {
+        this(scope, observed, contents, new ExpressionCosts(scope, contents, timer), false);
+    }
+
+    private WorkCount(
+            Scope scope,
+            Observations observed,
+            ExpectedContents contents,
+            ExpressionCosts expressions,
+            boolean isHopeful) {
         this.scope = scope;
         this.observed = observed;
-        contents = new ExpectedContents(scope, observed, budget);
-        expressions = new ExpressionCosts(scope, contents, timer);
+        this.contents = contents;
+        this.expressions = expressions;
+        this.isHopeful = isHopeful;
         clock = new ClockChanges(scope, observed.shape().shardCount());
         scope.added().forEach((id, inputs) -> count((Store.Derived) scope.store(id), inputs));
+    }
+
+    /**
+     * The same, if a store that is computed again into a fork differs only where the samples show that it does. A bound has to assume that
+     * all of it differs. A choice does better to hope: a fork that is wrong costs twice a build, and one that is right can save nearly all.
+     */
+    WorkCount hopeful() {
+        return stores.values().stream().anyMatch(work -> work.mayDifferLess)
+                ? new WorkCount(scope, observed, contents, expressions, true)
+                : this;
+    }
+
+    Scope scope() {
+        return scope;
     }
 
     Map<StoreId, StoreWork> stores() {
@@ -205,15 +244,6 @@ final class WorkCount {
         return charge;
     }
 
-    /** What the patches take beyond building their stores anew. It is negative where few rows differ. */
-    double stepsLostToPatches() {
-        return stepsLostToPatches
-                + fills.values().stream()
-                        .filter(fill -> scope.store(fill.target).forkOf().isPresent())
-                        .mapToDouble(fill -> fill.supply.steps())
-                        .sum();
-    }
-
     /** How many backfills must follow one another, at the most. */
     int stages() {
         return stages;
@@ -238,7 +268,9 @@ final class WorkCount {
         var work = new StoreWork();
         double chargeBefore = charge;
         Optional<StoreId> holder = scope.holderOf(store.id());
-        if (holder.isEmpty()) {
+        if (isHopeful) {
+            work.rows = rowsOf(store.id());
+        } else if (holder.isEmpty()) {
             contents.define(store, inputs);
             work.rows = rowsOf(store.id());
         } else {
@@ -249,6 +281,11 @@ final class WorkCount {
         }
         work.skew = skew(store, inputs);
         double uncancelled = store.forkOf().isPresent() ? contents.uncancelledShare(inputs) : 1;
+        work.mayDifferLess = store.forkOf().isPresent() && ExpectedContents.exchangesSources(inputs);
+        if (isHopeful && work.mayDifferLess) {
+            uncancelled = Math.min(uncancelled, contents.leastUncancelledShare(store, inputs));
+        }
+        int firstEdge = edges.size();
         for (StoreInput input : inputs) {
             InputWork edge = workOf(store, input, sharers(store, input, inputs));
             edges.add(edge);
@@ -257,7 +294,9 @@ final class WorkCount {
             chargeJoin(edge, work);
         }
         if (store.forkOf().isPresent() && holder.isPresent()) {
-            contents.patch(store, inputs, work.migrated.rows());
+            if (!isHopeful) {
+                contents.patch(store, inputs, work.migrated.rows());
+            }
             if (store instanceof Store.Ranking ranking) {
                 work.migrated = withNeighbours(ranking, work.migrated);
             }
@@ -283,14 +322,37 @@ final class WorkCount {
             // Most changes retract one row and insert another.
             work.changelogBytes = 2 * work.changesPerSecond * work.rowBytes * output.keptMillis() / 1000;
         }
-        if (store.forkOf().isPresent()
-                && inputs.stream().anyMatch(input -> input.fill().isEmpty())) {
-            stepsLostToPatches += work.steps - work.stepsWithoutPatch;
+        if (store.forkOf().isPresent()) {
+            compareWithBuilding(edges.subList(firstEdge, edges.size()), work, uncancelled);
         }
         work.steps += work.stage == 0 ? 0 : Steps.STORE * observed.shape().shardCount();
         stages = Math.max(stages, work.stage);
         chargeByStage.merge(work.stage, charge - chargeBefore, Double::sum);
         stores.put(store.id(), work);
+    }
+
+    /** A fork's inputs add up to those that a build would have, so a source whose rows come to nothing would not be read. */
+    private void compareWithBuilding(List<InputWork> own, StoreWork work, double uncancelled) {
+        var netRows = new LinkedHashMap<Source, Double>();
+        var scanned = new HashSet<Source>();
+        work.stepsAsFork = work.steps;
+        for (InputWork edge : own) {
+            double rows = Arrays.stream(contents.signedWeights(edge.input)).sum();
+            netRows.merge(edge.source(), rows, Double::sum);
+            work.rowsAnew += rows;
+            work.rowsPatched += contents.givenBy(edge.input).size()
+                    * (edge.input.fill().isPresent()
+                            ? uncancelled
+                            : ROWS_OF_A_CHANGE * Math.min(1, turnover(edge.source(), this::migrated)));
+            work.stepsAnew +=
+                    rows / Math.max(1, contents.givenBy(edge.input).size()) * edge.sourceRows() * edge.steps();
+            if (edge.input.fill().isPresent()) {
+                work.stepsAsFork += (scanned.add(edge.source()) ? edge.supply.steps() : 0)
+                        - (1 - uncancelled) * edge.sourceRows() * edge.writes.stored() * Steps.pack(edge.columns());
+            }
+        }
+        netRows.forEach((source, rows) ->
+                work.stepsAnew += rows > 0.5 ? contents.of(source).steps() : 0);
     }
 
     /** Taking out one payment changes the running total of all that come after it. */
@@ -325,17 +387,9 @@ final class WorkCount {
                 fills.merge(number, new Fill(edge.supply, edge.target, 1, edge.stepsOfAChange()), Fill::plus));
         if (fill.isEmpty() && patchedSources.add(edge.source())) {
             work.steps += stepsToFind(edge, rows);
-            work.stepsWithoutPatch += edge.supply.steps();
         }
         double read = edge.supply.entriesRead();
         charge += fill.isPresent() ? read : rows * read / Math.max(1, edge.sourceRows());
-        if (scope.store(edge.target).forkOf().isPresent()) {
-            double sign = fill.isEmpty()
-                    ? 1
-                    : Arrays.stream(contents.signedWeights(edge.input)).sum()
-                            / Math.max(1, contents.givenBy(edge.input).size());
-            work.stepsWithoutPatch += sign * edge.sourceRows() * edge.steps();
-        }
         work.steps += rows * edge.steps();
         work.timedSteps += rows * edge.expressionSteps;
         int above = Scope.storesOf(edge.source()).stream()

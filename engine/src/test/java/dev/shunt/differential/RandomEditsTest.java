@@ -10,6 +10,8 @@ import dev.shunt.planner.Plan;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /**
@@ -77,7 +79,9 @@ class RandomEditsTest {
         if (plan.tables().stream().allMatch(table -> table.changeClass() == ChangeClass.METADATA)) {
             assertThat(fills).as("a plan that is all metadata has a fill").isFalse();
         }
-        if (fills && !fill(dice, graph)) {
+        Set<String> ways = waysToFork(plan);
+        ways.forEach(way -> statistics.count(way, 1));
+        if (fills && !fill(dice, graph, ways)) {
             statistics.count("migrations cancelled", 1);
             graph.cancel();
             exercise(dice, graph, "after the migration was cancelled");
@@ -96,7 +100,7 @@ class RandomEditsTest {
     }
 
     /** Returns false if the migration is to be cancelled. */
-    private boolean fill(Dice dice, LocalGraph graph) throws SQLException {
+    private boolean fill(Dice dice, LocalGraph graph, Set<String> ways) throws SQLException {
         int cancelAt = dice.percent(8) ? dice.between(0, 2) : -1;
         boolean filled = false;
         for (int epoch = 0; !filled; epoch++) {
@@ -109,6 +113,7 @@ class RandomEditsTest {
             }
             if (writing && dice.percent(5)) {
                 failOver(graph);
+                ways.forEach(way -> statistics.count(way + ", with a failover", 1));
                 filled = false;
             }
             if (filled || epoch == 1 || dice.percent(20)) {
@@ -139,6 +144,27 @@ class RandomEditsTest {
     private void failOver(LocalGraph graph) {
         statistics.count("failovers", 1);
         graph.failOver();
+    }
+
+    /** The kinds of store that the plan computes again into forks. Such a fork retracts all the rows of one source, and takes another's. */
+    private static Set<String> waysToFork(Plan plan) {
+        return plan.transition().stores().stream()
+                .filter(store -> store instanceof Store.Derived fork
+                        && fork.forkOf().isPresent()
+                        && plan.tables().stream()
+                                .anyMatch(table -> table.reason().contains("computed again into a fork")
+                                        && plan.work()
+                                                .get(table.name())
+                                                .stores()
+                                                .contains(fork.id()))
+                        && fork.inputs().stream()
+                                        .filter(input -> input.fill().isPresent())
+                                        .map(input -> input.flow().source())
+                                        .distinct()
+                                        .count()
+                                > 1)
+                .map(store -> "recomputed " + store.getClass().getSimpleName())
+                .collect(Collectors.toSet());
     }
 
     private static boolean hasFill(Plan plan) {

@@ -79,7 +79,8 @@ class CostModelTest {
                                                 rig.plan(with(query.formatted(bound))),
                                                 Observations.Traffic.NONE,
                                                 Budget.UNLIMITED)
-                                        .secondsLostToPatches()
+                                        .forkChoice()
+                                        .secondsSaved()
                                 > 0))
                 .containsExactly(true, false);
     }

@@ -15,6 +15,7 @@ import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Precautions;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.Shapes;
@@ -27,6 +28,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.LongFunction;
 import java.util.function.LongSupplier;
 import java.util.stream.LongStream;
@@ -83,6 +85,15 @@ public final class EstimateRig implements AutoCloseable {
 
     public Plan plan(String definitions) {
         return plan(definitions, OPTIONS);
+    }
+
+    Plan plan(String definitions, Precautions precautions) {
+        return planner.taking(precautions)
+                .plan(live, List.of(new SourceFile("graph.sql", definitions)), OPTIONS, freeNumber);
+    }
+
+    ForkChoice forkChoice(Plan plan) {
+        return model(plan, Observations.Traffic.NONE, Budget.UNLIMITED).forkChoice();
     }
 
     Plan plan(String definitions, PlanOptions options) {
@@ -155,6 +166,20 @@ public final class EstimateRig implements AutoCloseable {
         return enlargedModel(engine, live, plan, times, Budget.UNLIMITED, () -> 0)
                 .forecast()
                 .estimate();
+    }
+
+    /** The plan that admission takes in place of this one, if the stores are large enough for a second plan to pay. */
+    public static Plan withForksChosen(
+            EngineRig engine, GraphVersion live, Plan plan, Function<Precautions, Plan> planning) {
+        var scope = new Scope(live, plan);
+        Observations observed =
+                observe(engine, plan, scope, scope.glance(engine.states().size()), 1, Observations.Traffic.NONE);
+        ForkChoice choice = new CostModel(
+                        plan, scope, observed, Speed.FIRST_GUESS, Budget.UNLIMITED, new ExpressionTimer(() -> 0))
+                .forkChoice();
+        return choice.builtAnew().isEmpty()
+                ? plan
+                : planning.apply(Precautions.NONE.withoutForksOf(choice.builtAnew()));
     }
 
     /** With timed expressions. */

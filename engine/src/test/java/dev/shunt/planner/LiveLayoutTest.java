@@ -119,25 +119,8 @@ class LiveLayoutTest {
         assertThat(builtFromNothing(plan, "counts")).isEmpty();
     }
 
-    @ParameterizedTest
-    @ValueSource(ints = {1, 2, 3})
-    void aWindowOverRenumberedRunsIsBuiltAnew(int firstNumber) {
-        String views = """
-                CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE kind IN (%s)) OVER (PARTITION BY member ORDER BY id) AS run FROM loans;
-                CREATE VIEW v AS SELECT id, lag(book) OVER (PARTITION BY member, run ORDER BY id DESC) AS later FROM runs;
-                """;
-
-        Plan plan = next(first(views.formatted("'late'"), firstNumber), views.formatted("'late', 'lost'"));
-
-        assertThat(rankings(plan.transition().stores()))
-                .filteredOn(store -> store.keyWidth() == 2)
-                .hasSize(2)
-                .allMatch(store -> store.forkOf().isEmpty());
-    }
-
-    /** A patch would retract and insert most rows. */
     @Test
-    void sessionsWithANewThresholdKeepTheirRowsAndAreGroupedAnew() {
+    void sessionsWithANewThresholdKeepTheirRows() {
         String views = """
                 CREATE VIEW gaps AS SELECT *, book - lag(book) OVER (PARTITION BY member ORDER BY id) AS gap FROM loans;
                 CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE gap > %d) OVER (PARTITION BY member ORDER BY id) AS run FROM gaps;
@@ -151,7 +134,6 @@ class LiveLayoutTest {
         assertThat(rankings(plan.transition().stores()))
                 .singleElement()
                 .returns(rankings(first.next().dataflow().stores()).getFirst().id(), Store::id);
-        assertThat(builtFromNothing(plan, "v")).isNotEmpty();
         assertThat(rankings(plan.next().released().dataflow().stores())
                         .getFirst()
                         .calls())

@@ -18,6 +18,7 @@ import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.planner.reuse.LiveRankings;
 import dev.shunt.planner.reuse.LiveState;
+import dev.shunt.planner.reuse.Shortcut;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.GraphText;
@@ -29,6 +30,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 
@@ -164,7 +166,7 @@ public final class Planner {
         if (!sameText || options.fullRefresh()) {
             Graph bound = PlanningLimit.bind(meter -> reader.read(desired, meter));
             var graph = new ClockedGraph(bound, desired, live.catalog(), Instant.now());
-            Function<Set<String>, Plan> planning = stopping -> GrantPlanning.addTo(
+            BiFunction<Precautions, Set<String>, Plan> planning = (taken, stopping) -> GrantPlanning.addTo(
                     withoutStoredClock(
                             bound,
                             graph,
@@ -175,18 +177,22 @@ public final class Planner {
                                             normalizer,
                                             sharing -> sameText ? List.of() : formsOf(live, sharing),
                                             options,
-                                            precautions,
+                                            taken,
                                             storedAnew,
                                             stopping,
                                             firstFreeNumber)
                                     .plan(desired, stateOf(live))),
                     live.catalog().grants(),
                     bound);
-            Plan plan = planning.apply(Set.of());
+            Plan plan = planning.apply(precautions, Set.of());
             if (!plan.tables().isEmpty()) {
                 return PlanValidator.validated(
                         live,
-                        RebuildPlanning.instead(plan, live, options::letsGoStale, planning)
+                        RebuildPlanning.instead(
+                                        live,
+                                        options::letsGoStale,
+                                        stopping ->
+                                                planning.apply(precautions.alsoAvoiding(Shortcut.RECOMPUTE), stopping))
                                 .orElse(plan),
                         firstFreeNumber);
             }

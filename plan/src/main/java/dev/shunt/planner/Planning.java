@@ -20,6 +20,7 @@ import dev.shunt.planner.layout.ViewChange;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
+import dev.shunt.planner.reuse.Abstentions;
 import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.LiveRankings;
 import dev.shunt.planner.reuse.LiveState;
@@ -88,7 +89,9 @@ final class Planning {
         this.precautions = precautions;
         this.live = live;
         this.storedAnew = storedAnew;
-        this.designsAll = options.fullRefresh() || !stopping.isEmpty() || !precautions.equals(Precautions.NONE);
+        this.designsAll = options.fullRefresh()
+                || !stopping.isEmpty()
+                || !precautions.withoutForksOf(Set.of()).equals(Precautions.NONE);
         this.nextNumber = firstFreeNumber;
         this.base =
                 new BaseTables(live.catalog().tables(), liveSources, graph, options.allowDataLoss(), this::takeNumber);
@@ -207,9 +210,7 @@ final class Planning {
                 tables,
                 designed.blueprint.designs(),
                 design -> refreshed.contains(design.view()) || storedAnew.contains(design.id()),
-                stopping,
-                precautions.avoided(),
-                notRecomputed,
+                new Abstentions(stopping, precautions.avoided(), precautions.notForked(), notRecomputed),
                 this::takeNumber);
     }
 

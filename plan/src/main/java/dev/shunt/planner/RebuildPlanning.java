@@ -55,14 +55,14 @@ final class RebuildPlanning {
      * Empty if no view is worth stopping. A patch below a green view retracts the old copy's rows, which would have to
      * stay fresh for that, so the change is first planned again without any there.
      *
-     * @param planning gives a plan that patches none of the given views, and retains nothing
+     * @param planning gives a plan that compares no new formula with the old, and patches none of the given views
      */
     static Optional<Plan> instead(
-            Plan green, GraphVersion live, Predicate<String> mayGoStale, Function<Set<String>, Plan> planning) {
+            GraphVersion live, Predicate<String> mayGoStale, Function<Set<String>, Plan> planning) {
         if (live.views().keySet().stream().noneMatch(mayGoStale)) {
             return Optional.empty();
         }
-        var first = new RebuildPlanning(live, green, mayGoStale);
+        var first = new RebuildPlanning(live, planning.apply(Set.of()), mayGoStale);
         Set<String> unpatched = first.withDescendants(first.candidates());
         return unpatched.isEmpty()
                 ? Optional.empty()

@@ -44,6 +44,7 @@ final class StepsByView {
 
     List<TableChange> viewChanges() {
         Set<String> losing = transition.viewsLosingState();
+        Set<String> losingOutright = transition.viewsLosingStateOutright();
         var changes = new ArrayList<TableChange>();
         for (String name : next.views().keySet()) {
             List<BuildStep> own = worthTelling(steps.getOrDefault(name, List.of()));
@@ -56,6 +57,7 @@ final class StepsByView {
                     scanned(own),
                     transition.premisesLackedBy(own),
                     losing.contains(name),
+                    losingOutright.contains(name),
                     wasThere && transition.readsAlike(name),
                     wasThere && transition.stillReads(name),
                     refreshed.contains(name));
@@ -136,6 +138,7 @@ final class StepsByView {
                         List.of(),
                         List.of(),
                         List.of(),
+                        false,
                         false,
                         rereading.readAlike().contains(name),
                         true,

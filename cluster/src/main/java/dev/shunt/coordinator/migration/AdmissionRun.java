@@ -34,7 +34,6 @@ import dev.shunt.planner.Precautions;
 import dev.shunt.planner.Rebuild;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.form.Identity;
-import dev.shunt.planner.reuse.Shortcut;
 import dev.shunt.rehearsal.FallbackPlanner;
 import dev.shunt.rehearsal.RehearsingPlanner.Rehearsed;
 import dev.shunt.value.SqlException;
@@ -51,7 +50,8 @@ import java.util.stream.Stream;
 
 /** Plans one request against one journal, rehearses it, estimates it, and chooses the plan that is admitted, if any is. */
 final class AdmissionRun {
-    private static final double SECONDS_WORTH_A_SECOND_PLAN = 1;
+    private static final double SECONDS_OF_A_SECOND_PLAN = 0.1;
+    private static final double SECONDS_TO_PLAN_A_STORE = 0.001;
 
     /** @param announce is told of a dataflow that is likely to be the next */
     record Means(
@@ -307,16 +307,19 @@ final class AdmissionRun {
     }
 
     /**
-     * Present if the change is quicker without patches, as when a new filter drops nearly all rows. Finding out takes
-     * another plan and another survey, so it is tried only where there is time to gain.
+     * Present if the change is quicker with some of its forks built from nothing, as when a new formula changes every row. Finding
+     * out takes another plan and another survey, so it is tried only where there is time to gain.
      */
     private CompletableFuture<Optional<Admission.Admitted>> secondCopy(
             PlannedChange planned, Ruling patching, SourceFillCost cost) {
         Estimate patches = patching.forecast().estimate();
-        if (patching.secondsLostToPatches() < SECONDS_WORTH_A_SECOND_PLAN + patches.seconds() / 5) {
+        double secondsToPlan = SECONDS_OF_A_SECOND_PLAN
+                + SECONDS_TO_PLAN_A_STORE * planned.plan().transition().stores().size();
+        if (patching.forks().secondsSaved() < secondsToPlan) {
             return CompletableFuture.completedFuture(Optional.empty());
         }
-        Planner unpatched = plans.planner().taking(Precautions.avoiding(Shortcut.PATCH, Shortcut.RECOMPUTE));
+        Planner unpatched = plans.planner()
+                .taking(Precautions.NONE.withoutForksOf(patching.forks().builtAnew()));
         List<SourceFile> sources = planned.plan().next().sources();
         Plan plan = FallbackPlanner.plan(
                         unpatched,
@@ -325,7 +328,7 @@ final class AdmissionRun {
                         each -> term.ledger().setAside().plan(each, journal, sources, request.options()))
                 .withObstacle(Set.of(ChangeClass.GREEN), "so many rows differ that a patch would take longer");
         return estimator
-                .rule(estimator.candidate(journal, plan, budgetToJudge(), keys).with(cost), Look.CLOSE)
+                .rule(estimator.candidate(journal, plan, budgetToJudge(), keys).with(cost), look)
                 .thenApply(ruling -> Optional.of(ruling.forecast())
                         .filter(copy -> ruling.objections().isEmpty()
                                 && copy.estimate().seconds() < patches.seconds()

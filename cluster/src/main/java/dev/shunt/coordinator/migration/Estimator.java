@@ -6,6 +6,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.CostModel;
 import dev.shunt.estimate.Forecast;
+import dev.shunt.estimate.ForkChoice;
 import dev.shunt.estimate.Judge;
 import dev.shunt.estimate.Observations;
 import dev.shunt.estimate.Remedies;
@@ -193,7 +194,7 @@ final class Estimator {
                     Forecast.blind(candidate.speed),
                     List.of(),
                     List.of(),
-                    0,
+                    ForkChoice.ALL_FORKS,
                     List.of(),
                     false,
                     observed.freeDiskBytes());
@@ -218,7 +219,7 @@ final class Estimator {
                 forecast,
                 objections,
                 objections.isEmpty() ? List.of() : Remedies.of(model, candidate.fills, candidate.budget),
-                model.secondsLostToPatches(),
+                model.forkChoice(),
                 model.scansWanted(),
                 model.scansWanted().isEmpty()
                         && WIDE_MARGIN * forecast.peakBytes() < observed.freeDiskBytes()

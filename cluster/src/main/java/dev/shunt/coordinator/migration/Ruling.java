@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.change.Budget;
 import dev.shunt.estimate.Forecast;
+import dev.shunt.estimate.ForkChoice;
 import dev.shunt.estimate.Judge;
 import dev.shunt.estimate.PatchRisk;
 import dev.shunt.estimate.SourceFillCost;
@@ -18,7 +19,7 @@ record Ruling(
         Forecast forecast,
         List<Judge.Objection> objections,
         List<String> remedies,
-        double secondsLostToPatches,
+        ForkChoice forks,
         List<KeyScan> scansWanted,
         boolean hasWideMargin,
         long freeDiskBytes) {
@@ -33,7 +34,7 @@ record Ruling(
                         .filter(objection -> !objection.dueToTraffic())
                         .toList(),
                 remedies,
-                secondsLostToPatches,
+                forks,
                 scansWanted,
                 hasWideMargin,
                 freeDiskBytes);
@@ -52,7 +53,7 @@ record Ruling(
                                                 "That allows for building its views anew, should a patch be too much for a node."))
                         .toList(),
                 copying.remedies,
-                secondsLostToPatches,
+                forks,
                 scansWanted,
                 hasWideMargin,
                 freeDiskBytes);
@@ -61,6 +62,6 @@ record Ruling(
     /** For a change that has been admitted: only a disk that does fill ends it. Room that is not there is not reserved. */
     Ruling whateverTheEstimate() {
         Forecast kept = whateverTheTraffic().objections.isEmpty() ? forecast : forecast.reservingNothing();
-        return new Ruling(kept, List.of(), List.of(), secondsLostToPatches, scansWanted, hasWideMargin, freeDiskBytes);
+        return new Ruling(kept, List.of(), List.of(), forks, scansWanted, hasWideMargin, freeDiskBytes);
     }
 }

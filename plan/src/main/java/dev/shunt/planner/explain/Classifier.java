@@ -23,6 +23,7 @@ public final class Classifier {
      * @param steps the work on the view's account
      * @param lacking the premises for want of which its state is built anew
      * @param losesState whether a store that was kept for the view is freed
+     * @param losesStateOutright whether such a store has no fork either
      * @param isReadAlike whether it is computed from the same state in the same way
      * @param readsAsBefore whether it still reads every store that it did
      * @param refreshed whether the user asked that nothing of it be kept
@@ -35,6 +36,7 @@ public final class Classifier {
             List<String> readsFrom,
             List<String> lacking,
             boolean losesState,
+            boolean losesStateOutright,
             boolean isReadAlike,
             boolean readsAsBefore,
             boolean refreshed) {}
@@ -75,12 +77,10 @@ public final class Classifier {
         String unproven = change.lacking.isEmpty()
                 ? "a second copy takes less work than a patch"
                 : String.join(", and ", change.lacking);
-        if (uses(Method.RECOMPUTE)) {
-            return line(ChangeClass.GREEN, reason(Method.RECOMPUTE), unproven);
-        }
         boolean reindexed = uses(Method.INDEX) && change.losesState && !uses(Method.PATCHED_ROLL_UP);
         boolean replaced = !change.readsAsBefore && (uses(Method.BUILD) || reindexed);
-        if (change.before.isPresent() && !same(ViewDigest::rows) && replaced) {
+        boolean buildsInPlaceOfLiveState = uses(Method.BUILD) && change.losesStateOutright;
+        if (change.before.isPresent() && (buildsInPlaceOfLiveState || (!same(ViewDigest::rows) && replaced))) {
             return line(ChangeClass.GREEN, reason, unproven);
         }
         return line(ChangeClass.BACKFILL, describe(this::reason), describe(this::obstacle));
@@ -115,7 +115,8 @@ public final class Classifier {
                         ? "a fork of its state takes the rows that differ"
                         : "a fork of its state takes the changes that the forks above it make";
             case SET_ASIDE -> "the rows by which a side of its join differs are indexed until the swap";
-            case RECOMPUTE -> "its groups are computed again, and only those that differ are written and passed on";
+            case RECOMPUTE ->
+                "it is computed again into a fork, and only the rows that differ are written and passed on";
             case EXTEND -> "its groups stay and gain hidden aggregates";
             case ROLL_UP -> "it is rolled up from finer groups of the same rows";
             case PATCHED_ROLL_UP -> "it is rolled up from finer groups, and takes the rows that differ";

@@ -47,6 +47,13 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
                         .toList());
     }
 
+    /** The outline, and the fringe, of the rows of one atom. */
+    public static long outlineOfOnly(Identity atom) {
+        return Identity.of("rows")
+                .andInOrder(List.<Identity.Bearer>of(() -> atom.and(0)))
+                .outline();
+    }
+
     /** Whether it only hangs on the others, has one row, or is found by its key from columns that refer to it. */
     private static boolean isLookedUp(Instance instance, List<List<Term.Leaf>> classes) {
         return instance.isAttachment()

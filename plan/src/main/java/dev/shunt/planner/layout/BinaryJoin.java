@@ -26,7 +26,6 @@ import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
@@ -65,13 +64,10 @@ final class BinaryJoin {
 
     private final List<Identity> innerIds;
 
-    BinaryJoin(
-            JoinKind kind,
-            Operand left,
-            Operand right,
-            Conjuncts conjuncts,
-            java.util.function.Function<Atom.Group, GroupKey> groupKeys,
-            Predicate<LiveJoin> maySeek) {
+    /** For each side. Null until it is asked for, as it takes proofs. */
+    private final Rows[] indexedRows = new Rows[2];
+
+    BinaryJoin(JoinKind kind, Operand left, Operand right, Conjuncts conjuncts, KeyOrders keyOrders) {
         this.kind = kind;
         this.left = left;
         this.right = right;
@@ -82,14 +78,16 @@ final class BinaryJoin {
         conjuncts.condition.forEach(
                 conjunct -> equality(conjunct).ifPresentOrElse(equalities::add, () -> others.add(conjunct)));
         equalities.sort(Comparator.comparing(Equality::left, GroupKey.USUAL_ORDER.thenComparing(Term.ORDER)));
-        Optional<Key> leftKey = ownKey(groupKeys, Port.LEFT);
-        Optional<Key> rightKey = ownKey(groupKeys, Port.RIGHT);
-        var whole = new Key(equalities, equalities.size());
+        Optional<Key> leftKey = ownKey(keyOrders, Port.LEFT);
+        Optional<Key> rightKey = ownKey(keyOrders, Port.RIGHT);
+        var whole = new Key(
+                keyOrders.liveOrders().arranged(equalities, left.rows(), Equality::left, right.rows(), Equality::right),
+                equalities.size());
         Key plain = leftKey.or(() -> rightKey).orElse(whole);
         List<Boolean> suits = List.of(leftKey.equals(Optional.of(plain)), rightKey.equals(Optional.of(plain)));
         this.spans = JoinSpans.of(others, left, right)
                 .filter(_ -> !hasOneRowForAKey(Port.LEFT) && !hasOneRowForAKey(Port.RIGHT))
-                .filter(_ -> maySeek.test(new LiveJoin(
+                .filter(_ -> keyOrders.maySeek(new LiveJoin(
                         likeness(Port.LEFT, plain, Optional.empty(), suits),
                         likeness(Port.RIGHT, plain, Optional.empty(), suits))));
         this.key = spans.isPresent() ? whole : plain;
@@ -122,7 +120,7 @@ final class BinaryJoin {
                     .forEach(read::add);
         }
         return Optional.of(new IndexRequest(
-                withWholeKey(side),
+                indexedRows(side),
                 innerIds.get(side),
                 termsOf(side, key, spans),
                 key.partitionWidth,
@@ -132,6 +130,21 @@ final class BinaryJoin {
     private static List<Term> termsOf(int side, Key key, Optional<JoinSpans> spans) {
         return Stream.concat(key.parts.stream().map(part -> part.of(side)), spans.map(both -> both.of(side)).stream())
                 .toList();
+    }
+
+    Rows rows(int side) {
+        return operand(side).rows();
+    }
+
+    List<Term> key(int side) {
+        return key.parts.stream().map(part -> part.of(side)).toList();
+    }
+
+    private Rows indexedRows(int side) {
+        if (indexedRows[side] == null) {
+            indexedRows[side] = withWholeKey(side);
+        }
+        return indexedRows[side];
     }
 
     /** Rows whose key is NULL would all lie on one shard. They match nothing, so only a side that keeps such rows needs them. */
@@ -245,7 +258,7 @@ final class BinaryJoin {
     }
 
     /** The key on which the side's own store could be joined, without pairing many rows only to reject them. */
-    private Optional<Key> ownKey(java.util.function.Function<Atom.Group, GroupKey> groupKeys, int side) {
+    private Optional<Key> ownKey(KeyOrders keyOrders, int side) {
         Operand operand = operand(side);
         if (operand.rows().instances().size() != 1) {
             return Optional.empty();
@@ -255,7 +268,7 @@ final class BinaryJoin {
             return prefix(instance.key().orElseThrow(), table.primaryKey().size(), side);
         }
         if (instance.atom() instanceof Atom.Group group) {
-            GroupKey stored = groupKeys.apply(group);
+            GroupKey stored = keyOrders.keyOf(group);
             List<Term.Leaf> leaves = stored.terms().stream()
                     .map(term -> instance.leaf(new Attribute.Passed(term)))
                     .toList();

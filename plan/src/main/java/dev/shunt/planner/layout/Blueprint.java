@@ -41,7 +41,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Collects the stores that views need, each once. Edges name base tables by their ids and designs by placeholders. */
-public final class Blueprint {
+public final class Blueprint implements KeyOrders {
     private static final int MOST_ATTEMPTS_TO_SHARE = 3;
 
     private final Precedent precedent;
@@ -61,8 +61,12 @@ public final class Blueprint {
     private final Map<Identity, Design> byIdentity = new HashMap<>();
 
     private final Map<Identity, List<Tap>> taps = new HashMap<>();
+    private final TermTracer tracer = new TermTracer();
     private int placeholders;
     private String currentView = "";
+
+    /** Those of the current view. Null until they are asked for. */
+    private LiveOrders liveOrders;
 
     public Blueprint(Precedent precedent, Map<String, ViewChange> changes, LookupPolicy policy) {
         this(precedent, policy, changes, Hindsight.NONE, 1, new HashMap<>(), new HashMap<>());
@@ -78,7 +82,7 @@ public final class Blueprint {
             Map<Identity, GroupKey> groupKeys) {
         this.groupKeys = groupKeys;
         this.policy = policy;
-        this.snowflakes = new SnowflakeSearch(this::keyOf, policy, precedent, this::currentView);
+        this.snowflakes = new SnowflakeSearch(this, policy, precedent, this::currentView);
         this.orders = orders;
         this.changes = changes;
         this.precedent = precedent;
@@ -140,7 +144,7 @@ public final class Blueprint {
 
     /** The edges whose sum is the block. State that is not yet designed is put down to the view. */
     public List<Edge> read(String view, NormalRelation block) {
-        currentView = view;
+        turnTo(view);
         return taps(block.rows(), block.columns()).stream()
                 .map(tap -> tap.edge(block.columns()))
                 .toList();
@@ -148,7 +152,7 @@ public final class Blueprint {
 
     /** The check that holds the rows for which the hazard comes true, each with its key and the values at fault. */
     public StoreId watch(String view, Hazard hazard) {
-        currentView = view;
+        turnTo(view);
         Term failure = hazard.failure();
         Identity id = hazard.checkId();
         RowDesign check = design(id, RowDesign.class, () -> {
@@ -320,15 +324,42 @@ public final class Blueprint {
 
     /** For a join on a range, which would otherwise have these sides. In a view from before there were spans it keeps them,
      * as it could not be patched otherwise. */
-    boolean maySeek(Precedent.LiveJoin plain) {
+    @Override
+    public boolean maySeek(Precedent.LiveJoin plain) {
         return policy.allowsSpans()
                 && (precedent.seeksBehind(currentView)
                         || !precedent.joinsBehind(currentView).contains(plain));
     }
 
-    GroupKey keyOf(Atom.Group group) {
+    @Override
+    public LiveOrders liveOrders() {
+        if (liveOrders == null) {
+            liveOrders = new LiveOrders(precedent, currentView, tracer, this::ownerOf);
+        }
+        return liveOrders;
+    }
+
+    private String ownerOf(Atom atom) {
+        return precedent
+                .ownerOf(atom.id())
+                .or(() -> Optional.ofNullable(byIdentity.get(atom.id())).map(Design::view))
+                .orElse(currentView);
+    }
+
+    private void turnTo(String view) {
+        if (!view.equals(currentView)) {
+            currentView = view;
+            liveOrders = null;
+        }
+    }
+
+    @Override
+    public GroupKey keyOf(Atom.Group group) {
         return groupKeys.computeIfAbsent(
-                group.id(), _ -> precedent.keyOf(group).orElseGet(() -> GroupKey.choose(group.keys())));
+                group.id(),
+                _ -> precedent
+                        .keyOf(group)
+                        .orElseGet(() -> GroupKey.choose(liveOrders().arranged(group))));
     }
 
     RowDesign addIndex(IndexRequest request, List<Tap> inputs) {
@@ -375,8 +406,7 @@ public final class Blueprint {
                 Operand.within(full.left(), Attribute.Passed.Side.LEFT, instance),
                 Operand.within(full.right(), Attribute.Passed.Side.RIGHT, instance),
                 new BinaryJoin.Conjuncts(List.of(), full.condition(), List.of()),
-                this::keyOf,
-                this::maySeek);
+                this);
     }
 
     private static List<Term> passedFor(List<Term> columns) {
@@ -407,7 +437,7 @@ public final class Blueprint {
         IndexDesign index = joins.index(new IndexRequest(
                 sealed.input(),
                 sealed.input().innerId(),
-                sealed.storedBy(),
+                liveOrders().arranged(sealed.storedBy(), sealed.input(), term -> term),
                 sealed.storedBy().size(),
                 passed));
         Tap all = passing(index.store());

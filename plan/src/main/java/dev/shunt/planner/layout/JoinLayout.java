@@ -136,7 +136,8 @@ final class JoinLayout {
     }
 
     private LayoutSearch search() {
-        return new LayoutSearch(shared, hindsight, blueprint.liveIndexes(), this::order, this::isBinary);
+        return new LayoutSearch(
+                shared, hindsight, blueprint.liveIndexes(), blueprint.liveOrders(), this::order, this::isBinary);
     }
 
     private boolean isBinary(Rows rows) {
@@ -144,6 +145,6 @@ final class JoinLayout {
     }
 
     JoinOrder order(Rows rows) {
-        return orders.computeIfAbsent(rows.id(), _ -> new JoinOrder(rows, blueprint::keyOf, blueprint::maySeek));
+        return orders.computeIfAbsent(rows.id(), _ -> new JoinOrder(rows, blueprint));
     }
 }

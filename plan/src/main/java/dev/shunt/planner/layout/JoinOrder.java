@@ -17,12 +17,11 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.IdentityHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -70,8 +69,7 @@ final class JoinOrder {
 
     private final Rows rows;
     private final JoinKeys keys;
-    private final java.util.function.Function<Atom.Group, GroupKey> groupKeys;
-    private final Predicate<Precedent.LiveJoin> maySeek;
+    private final KeyOrders keyOrders;
     private final List<Instance> inner;
     private final List<Instance> attachments;
     /** For each instance, those of which one of its rows meets at most one row. */
@@ -82,16 +80,13 @@ final class JoinOrder {
 
     private final Map<Instance, Split> endings = new HashMap<>();
 
-    private List<Split> otherSplits;
+    private final Map<Set<Instance>, Split> innerSplits = new HashMap<>();
+    private List<Ending> otherEndings;
 
-    JoinOrder(
-            Rows rows,
-            java.util.function.Function<Atom.Group, GroupKey> groupKeys,
-            Predicate<Precedent.LiveJoin> maySeek) {
-        this.maySeek = maySeek;
+    JoinOrder(Rows rows, KeyOrders keyOrders) {
         this.rows = rows;
         this.keys = new JoinKeys(rows);
-        this.groupKeys = groupKeys;
+        this.keyOrders = keyOrders;
         this.inner =
                 rows.instances().stream().filter(each -> !each.isAttachment()).toList();
         this.attachments =
@@ -131,7 +126,7 @@ final class JoinOrder {
             do {
                 step = takeCheapestStep(joined, unattached, joins);
             } while (joined.size() > 1 || !unattached.isEmpty());
-            return split(step);
+            return step.attached.isPresent() ? endingWith(step.attached.get()) : split(step.left, step.right);
         });
     }
 
@@ -140,8 +135,14 @@ final class JoinOrder {
         return freeLookups().map(this::endingWith).toList();
     }
 
-    Split endingWith(Instance lookup) {
-        return endings.computeIfAbsent(lookup, _ -> split(attach(allBut(List.of(lookup)), lookup)));
+    Split endingWith(Instance last) {
+        return endings.computeIfAbsent(last, _ -> {
+            Operand left = leftOfSplit(allBut(List.of(last)));
+            Atom.Attachment attachment = attachment(last);
+            Operand right = Operand.within(attachment.right(), Attribute.Passed.Side.RIGHT, last);
+            var conjuncts = new BinaryJoin.Conjuncts(List.of(), attachment.condition(), conditionsBeyond(left));
+            return new Split(new BinaryJoin(attachment.kind(), left, right, conjuncts, keyOrders), 1, LOOKED_UP_SHARE);
+        });
     }
 
     /** The lookups on which nothing else hangs. */
@@ -193,19 +194,36 @@ final class JoinOrder {
         return rows.conditions().stream().filter(term -> !left.covers(term)).toList();
     }
 
-    /** The last joins that other orders could have, good or bad. */
+    /** A last join that some order could have. */
+    record Ending(Set<Instance> left, Set<Instance> right, Supplier<Split> split) {}
+
+    /** The last joins that other orders could have, good or bad, but for the {@link #lastLookups}. */
     List<Split> otherSplits() {
-        if (otherSplits == null) {
-            otherSplits = findOtherSplits();
-        }
-        return otherSplits;
+        return otherEndings().stream().map(ending -> ending.split.get()).toList();
     }
 
-    private List<Split> findOtherSplits() {
-        var steps = new LinkedHashSet<Step>();
+    List<Ending> endings() {
+        return Stream.concat(freeLookups().map(this::endingIn), otherEndings().stream())
+                .toList();
+    }
+
+    private Ending endingIn(Instance attachment) {
+        return new Ending(allBut(List.of(attachment)), Set.of(attachment), () -> endingWith(attachment));
+    }
+
+    private List<Ending> otherEndings() {
+        if (otherEndings == null) {
+            otherEndings = findOtherEndings();
+        }
+        return otherEndings;
+    }
+
+    private List<Ending> findOtherEndings() {
+        var found = new ArrayList<Ending>();
         attachments.stream()
                 .filter(last -> !last.isLookup() && canComeLast(last))
-                .forEach(last -> steps.add(attach(allBut(List.of(last)), last)));
+                .forEach(last -> found.add(endingIn(last)));
+        var seen = new HashSet<Set<Instance>>();
         for (Set<Instance> part : cuts()) {
             var first = new HashSet<>(part);
             var second = new HashSet<>(inner);
@@ -213,10 +231,13 @@ final class JoinOrder {
             attachAll(first, List.of());
             attachAll(second, first);
             if (first.size() + second.size() == rows.instances().size()) {
-                steps.addAll(List.of(join(first, second), join(second, first)));
+                Stream.of(List.<Set<Instance>>of(first, second), List.<Set<Instance>>of(second, first))
+                        .filter(sides -> seen.add(sides.getFirst()))
+                        .forEach(sides -> found.add(new Ending(
+                                sides.getFirst(), sides.getLast(), () -> split(sides.getFirst(), sides.getLast()))));
             }
         }
-        return steps.stream().map(this::split).toList();
+        return found;
     }
 
     /** The sets of inner instances that, like the rest of them, need no more cross products than the whole does. */
@@ -239,29 +260,29 @@ final class JoinOrder {
         } while (host.size() > before);
     }
 
-    private Split split(Step step) {
+    private Operand leftOfSplit(Set<Instance> side) {
         PlanningLimit.keep(
                 BYTES_OF_A_PART * (rows.instances().size() + rows.conditions().size()));
-        Operand left = Operand.part(rows, step.left);
-        List<Term> rest = conditionsBeyond(left);
-        if (step.attached.isPresent()) {
-            Atom.Attachment attachment = attachment(step.attached.get());
-            Operand right = Operand.within(attachment.right(), Attribute.Passed.Side.RIGHT, step.attached.get());
-            var conjuncts = new BinaryJoin.Conjuncts(List.of(), attachment.condition(), rest);
+        return Operand.part(rows, side);
+    }
+
+    private Split split(Set<Instance> first, Set<Instance> second) {
+        return innerSplits.computeIfAbsent(first, _ -> {
+            Operand left = leftOfSplit(first);
+            Operand right = Operand.part(rows, second);
+            List<Term> shared = rows.classes().stream()
+                    .<Term>map(List::getFirst)
+                    .filter(leaf -> left.covers(leaf) && right.covers(leaf))
+                    .toList();
+            var conjuncts = new BinaryJoin.Conjuncts(
+                    shared,
+                    conditionsBeyond(left).stream()
+                            .filter(term -> !right.covers(term))
+                            .toList(),
+                    List.of());
             return new Split(
-                    new BinaryJoin(attachment.kind(), left, right, conjuncts, groupKeys, maySeek), 1, LOOKED_UP_SHARE);
-        }
-        Operand right = Operand.part(rows, step.right);
-        List<Term> shared = rows.classes().stream()
-                .<Term>map(List::getFirst)
-                .filter(leaf -> left.covers(leaf) && right.covers(leaf))
-                .toList();
-        var conjuncts = new BinaryJoin.Conjuncts(
-                shared, rest.stream().filter(term -> !right.covers(term)).toList(), List.of());
-        return new Split(
-                new BinaryJoin(JoinKind.INNER, left, right, conjuncts, groupKeys, maySeek),
-                share(step.left),
-                share(step.right));
+                    new BinaryJoin(JoinKind.INNER, left, right, conjuncts, keyOrders), share(first), share(second));
+        });
     }
 
     private double share(Set<Instance> side) {

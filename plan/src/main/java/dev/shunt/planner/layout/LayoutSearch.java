@@ -55,6 +55,7 @@ final class LayoutSearch {
     private final SharedDesigns shared;
     private final Hindsight hindsight;
     private final LiveIndexes live;
+    private final LiveOrders liveOrders;
     private final Function<Rows, JoinOrder> orders;
     private final Predicate<Rows> needsIndexes;
     /** So that the parts which candidates have in common are searched once. */
@@ -64,17 +65,40 @@ final class LayoutSearch {
             SharedDesigns shared,
             Hindsight hindsight,
             LiveIndexes live,
+            LiveOrders liveOrders,
             Function<Rows, JoinOrder> orders,
             Predicate<Rows> needsIndexes) {
         this.needsIndexes = needsIndexes;
         this.shared = shared;
         this.hindsight = hindsight;
         this.live = live;
+        this.liveOrders = liveOrders;
         this.orders = orders;
     }
 
-    /** What is live may have been laid out for another graph, in an order that nothing would now suggest. */
+    /**
+     * After a new formula above, no join is like a live one by its hashes, and costs then say nothing. So the join is shared if it can
+     * be, as it was when the view was first laid out, or else it keeps the live order.
+     */
     JoinChoice join(Rows rows, List<Term> columns) {
+        JoinChoice best = cheapest(rows, columns);
+        if (live.costOfDeparting(best.split().join()) == 0) {
+            return best;
+        }
+        Optional<Split> asLive = liveOrders.lastJoinOf(orders.apply(rows));
+        if (asLive.filter(split -> live.costOfDeparting(split.join()) == 0).isPresent()) {
+            // The search has weighed it.
+            return best;
+        }
+        return shared.joinsCovering(rows).stream()
+                .<JoinChoice>map(join -> new JoinChoice.Shared(0, join))
+                .findFirst()
+                .or(() -> asLive.map(split -> new JoinChoice.Own(0, split)))
+                .orElse(best);
+    }
+
+    /** What is live may have been laid out for another graph, in an order that nothing would now suggest. */
+    private JoinChoice cheapest(Rows rows, List<Term> columns) {
         JoinChoice best = sharedOrSuggested(rows, columns);
         if (best.cost() > 0) {
             best = better(

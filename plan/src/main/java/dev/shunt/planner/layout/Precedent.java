@@ -42,6 +42,15 @@ public interface Precedent {
     /** Whether the live view of that name, if there is one, depends on the store. */
     boolean serves(StoreId store, String view);
 
+    /** {@link LiveSide.Layout#NONE} if there is no live view of that name. */
+    LiveSide.Layout layoutOf(String view);
+
+    /** For each live index of rows that have this outline, the outlines of its key. */
+    List<List<Long>> keysOfIndexes(long rows);
+
+    /** The view for which the live store of that identity is kept. */
+    Optional<String> ownerOf(Identity store);
+
     boolean hasIndexes();
 
     boolean hasDemand(ForeignKey key);

@@ -54,12 +54,13 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
             return new SnowflakeRoot(blueprint.taps(Rows.of(root.atom()), own), _ -> false, Map.of());
         }
         Operand operand = Operand.part(snowflake.rows(), Set.of(root));
+        List<Term> stored = hasOneKey ? key : blueprint.liveOrders().arranged(key, operand.rows(), operand.restate());
         IndexDesign index = blueprint
                 .joins()
                 .index(new IndexRequest(
                         operand.rows(),
                         operand.rows().innerId(),
-                        key.stream().map(operand.restate()).toList(),
+                        stored.stream().map(operand.restate()).toList(),
                         hasOneKey ? partitionWidth(first.getFirst(), blueprint) : key.size(),
                         own.stream().map(operand.restate()).toList()));
         return new SnowflakeRoot(
@@ -67,7 +68,7 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
                 operand::covers,
                 key.stream()
                         .collect(Collectors.toMap(
-                                term -> term, term -> new Port(Port.LEFT, key.indexOf(term)).read(term.type()))));
+                                term -> term, term -> new Port(Port.LEFT, stored.indexOf(term)).read(term.type()))));
     }
 
     private static boolean isScanned(Instance instance) {

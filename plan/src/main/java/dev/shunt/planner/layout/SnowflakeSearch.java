@@ -39,7 +39,7 @@ final class SnowflakeSearch {
     /** Two versions of an edge must fit into one input, with a few copies for each lookup. */
     private static final int MOST_LOOKUPS = 48;
 
-    private final java.util.function.Function<Atom.Group, GroupKey> groupKeys;
+    private final KeyOrders keyOrders;
     private final Map<Identity, Optional<Snowflake>> found = new HashMap<>();
 
     private final LookupPolicy policy;
@@ -47,15 +47,11 @@ final class SnowflakeSearch {
     private final Supplier<String> view;
     private final Map<Identity, Boolean> followsClock = new HashMap<>();
 
-    SnowflakeSearch(
-            java.util.function.Function<Atom.Group, GroupKey> groupKeys,
-            LookupPolicy policy,
-            Precedent precedent,
-            Supplier<String> view) {
+    SnowflakeSearch(KeyOrders keyOrders, LookupPolicy policy, Precedent precedent, Supplier<String> view) {
         this.precedent = precedent;
         this.view = view;
         this.policy = policy;
-        this.groupKeys = groupKeys;
+        this.keyOrders = keyOrders;
     }
 
     /** Where joins are one to one, several instances could be the root. A table is the least likely to be replaced by an edit. */
@@ -190,7 +186,16 @@ final class SnowflakeSearch {
                 ? operand.rows()
                 : operand.rows().keeping(_ -> false);
         return Dependencies.isUnique(candidates, key)
-                ? Optional.of(new Step(instance, host.instance, inUsualOrder(bindings), new Target.Indexed(operand)))
+                ? Optional.of(new Step(
+                        instance,
+                        host.instance,
+                        keyOrders
+                                .liveOrders()
+                                .arranged(
+                                        inUsualOrder(bindings),
+                                        operand.rows(),
+                                        binding -> operand.restate().apply(binding.own())),
+                        new Target.Indexed(operand)))
                 : Optional.empty();
     }
 
@@ -225,9 +230,10 @@ final class SnowflakeSearch {
         if (nested.isPresent() || !host.canGive(bindings)) {
             return nested;
         }
-        List<Term> key = bindings.stream().map(Binding::own).toList();
+        List<Binding> arranged = keyOrders.liveOrders().arranged(bindings, right, Binding::own);
+        List<Term> key = arranged.stream().map(Binding::own).toList();
         if (Dependencies.isUnique(right, key)) {
-            return Optional.of(new Step(instance, host.instance, bindings, new Target.Indexed(operand)));
+            return Optional.of(new Step(instance, host.instance, arranged, new Target.Indexed(operand)));
         }
         List<Term> stated =
                 bindings.stream().flatMap(binding -> binding.stated().stream()).toList();
@@ -237,12 +243,12 @@ final class SnowflakeSearch {
         return !attachment.kind().keepsRightColumns()
                         && testsOnlyKey
                         && Set.copyOf(key).size() == key.size()
-                ? Optional.of(counted(instance, host, bindings, Atom.Group.of(right, key, false, Optional.empty())))
+                ? Optional.of(counted(instance, host, arranged, Atom.Group.of(right, key, false, Optional.empty())))
                 : Optional.empty();
     }
 
     private Step counted(Instance instance, Host host, List<Binding> bindings, Atom.Group group) {
-        List<Binding> key = groupKeys.apply(group).terms().stream()
+        List<Binding> key = keyOrders.keyOf(group).terms().stream()
                 .map(term -> bindings.get(group.keys().indexOf(term)))
                 .toList();
         return new Step(instance, host.instance, key, new Target.Counted(group));
@@ -260,7 +266,7 @@ final class SnowflakeSearch {
         Optional<List<Term.Leaf>> columns = switch (instance.atom()) {
             case Atom.Table _ -> instance.key();
             case Atom.Group group ->
-                Optional.of(groupKeys.apply(group).terms().stream()
+                Optional.of(keyOrders.keyOf(group).terms().stream()
                         .map(term -> instance.leaf(new Attribute.Passed(term)))
                         .toList());
             case Atom _ -> Optional.empty();

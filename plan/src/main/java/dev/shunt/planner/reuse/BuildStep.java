@@ -18,7 +18,7 @@ public record BuildStep(Part part, Method method, String view, List<Edge> during
         PATCH,
         /** It holds, until the swap, the rows by which a side of a join differs. */
         SET_ASIDE,
-        /** It is computed from its inputs, but into a fork of live groups, so that only those that differ change. */
+        /** It is computed from its inputs, but into a fork of live state, so that only the rows that differ change. */
         RECOMPUTE,
         /** It is an accumulator for groups that are there without it. */
         EXTEND,

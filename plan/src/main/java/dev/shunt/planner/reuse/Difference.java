@@ -1,16 +1,15 @@
 package dev.shunt.planner.reuse;
 
 import dev.shunt.algebra.JoinKind;
-import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Prover;
 import dev.shunt.planner.form.Spelling;
+import dev.shunt.planner.form.TypeFacts;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.LookupTree;
-import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Truth;
 import dev.shunt.value.Type;
@@ -18,9 +17,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /**
  * One new edge minus an old one that reads the same stores, or what they are forks of.
@@ -38,18 +34,17 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
             return new Proof.Unproven<>("its rows are repeated another number of times");
         }
         Edge moved = LookupTree.trimmed(old);
-        if (looksUpReplacement(moved, wanted, reuse)) {
-            return new Proof.Unproven<>(Patch.OTHER_INPUTS);
-        }
         var changes = new ArrayList<Expression>();
         for (int i = 0; i < edge.columns().size(); i++) {
             Expression before = old.columns().get(i);
             Expression after = Spelling.inOrderOf(before, edge.columns().get(i));
             if (!before.equals(after)) {
                 boolean onlyRematched = unguarded(before, edge).equals(unguarded(after, edge));
-                if (!onlyRematched && (i >= changeable || !new Resemblance(edge, reuse).holds(before, after))) {
-                    return new Proof.Unproven<>(
-                            "a key or a stored column has a new formula, which would move nearly every row");
+                if (!onlyRematched
+                        && (i >= changeable
+                                || !reuse.mayUse(Shortcut.RECOMPUTE)
+                                || TypeFacts.family(before.type()) != TypeFacts.family(after.type()))) {
+                    return new Proof.Unproven<>("a key or a stored column has a new formula");
                 }
                 changes.add(differ(before, after));
             }
@@ -98,22 +93,6 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
         return edge.input()
                 .map(reuse::original, _ -> Expression.TRUE)
                 .equals(old.input().map(reuse::original, _ -> Expression.TRUE));
-    }
-
-    /** Whether groups are built anew in place of some that the old edge looks up. Any row may then differ. */
-    private static boolean looksUpReplacement(Edge old, Edge edge, ReuseState reuse) {
-        List<StoreId> now = edge.input().stores();
-        Set<String> losing = old.input().stores().stream()
-                .filter(store -> !now.contains(store))
-                .flatMap(store -> Stream.ofNullable(reuse.labels().get(store)))
-                .filter(label -> label.grouped().isPresent())
-                .map(Label::view)
-                .collect(Collectors.toSet());
-        return !losing.isEmpty()
-                && now.stream()
-                        .flatMap(store -> Stream.ofNullable(
-                                reuse.steps().get(Part.first(reuse.circuit().store(store)))))
-                        .anyMatch(step -> step.method() == BuildStep.Method.BUILD && losing.contains(step.view()));
     }
 
     /** Whether the first filter says that a part of the second fails, as an anti join does of a semi join. */

@@ -5,6 +5,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.layout.Cell;
 import dev.shunt.planner.layout.GroupDesign;
+import dev.shunt.planner.layout.Pairing;
 import dev.shunt.planner.reuse.BuildStep.Method;
 import dev.shunt.planner.reuse.WantedGroups.Match;
 import dev.shunt.planner.wiring.Edge;
@@ -85,49 +86,56 @@ final class GroupAssembly {
         return finish(Stores.withAccumulators(store, accumulators));
     }
 
+    /** An accumulator is patched if one has its formula. Any other takes the place of one that goes, so that its readers can be patched. */
     PlacedStore fork(Store.Groups original) {
         var id = new StoreId(reuse.nextNumber());
         for (int i = 0; i < columns.size(); i++) {
-            Optional<Match> match = nearest(original, i);
-            if (match.isPresent()) {
-                place(i, match.get().accumulator());
-                reuse.add(
-                        new BuildStep(
-                                new Part(id, placed[i].id()),
-                                Method.PATCH,
-                                design.view(),
-                                match.get().patch().edges()),
-                        edges.get(i));
-            } else {
-                add(id, i, Method.EXTEND, true);
-            }
+            int column = i;
+            nearest(original, i)
+                    .ifPresent(match -> inherit(
+                            id,
+                            column,
+                            match.accumulator(),
+                            Method.PATCH,
+                            match.patch().edges()));
         }
-        return finishFork(id, original);
-    }
-
-    PlacedStore recompute(Recomputation recomputation) {
-        var id = new StoreId(reuse.nextNumber());
+        List<Accumulator> old = original.accumulators();
+        boolean mayRecompute = reuse.mayRecompute(design, original);
+        List<Integer> places = Pairing.of(columns.size(), old.size(), (column, place) -> {
+                    if (!mayRecompute || placed[column] != null || isPlaced(old.get(place))) {
+                        return -1;
+                    }
+                    if (column == 0 || place == 0) {
+                        return column.equals(place) ? 1 : -1;
+                    }
+                    double similarity = wanted.similarity(original, old.get(place), column);
+                    return similarity > 0 ? similarity : -1;
+                })
+                .places();
         for (int i = 0; i < columns.size(); i++) {
-            Cell cell = columns.get(i).cell();
-            Optional<Accumulator> same = unplaced(recomputation.old(), i)
-                    .filter(each -> recomputation.predecessor().holds(each, cell))
-                    .findFirst();
-            if (same.isPresent()) {
-                place(i, same.get());
-                List<Edge> during = recomputation.edges(placed[i], cell, edges.get(i), reuse);
-                reuse.add(
-                        new BuildStep(new Part(id, placed[i].id()), Method.RECOMPUTE, design.view(), during),
-                        edges.get(i));
-            } else {
+            if (places.get(i) != Pairing.NONE) {
+                replace(id, i, original, old.get(places.get(i)));
+            } else if (placed[i] == null) {
                 add(id, i, Method.EXTEND, true);
             }
         }
-        return finishFork(id, recomputation.old());
-    }
-
-    private PlacedStore finishFork(StoreId id, Store.Groups original) {
         return finish(new Store.Groups(
                 id, keyWidth, original.partitionWidth(), List.of(placed), List.of(), Optional.of(original.id())));
+    }
+
+    private void replace(StoreId fork, int i, Store.Groups original, Accumulator old) {
+        wanted.matchWithOtherValues(original, old, i)
+                .toOptional()
+                .ifPresentOrElse(
+                        match -> inherit(
+                                fork, i, old, Method.PATCH, match.patch().edges()),
+                        () -> inherit(
+                                fork, i, old, Method.RECOMPUTE, Recomputation.of(original, old, edges.get(i), reuse)));
+    }
+
+    private void inherit(StoreId fork, int i, Accumulator old, Method method, List<Edge> during) {
+        place(i, old);
+        reuse.add(new BuildStep(new Part(fork, old.id()), method, design.view(), during), edges.get(i));
     }
 
     PlacedStore create(boolean mayRollUp) {
@@ -182,7 +190,13 @@ final class GroupAssembly {
     private Stream<Accumulator> unplaced(Store.Groups store, int column) {
         return store.accumulators().stream()
                 .limit(column == 0 ? 1 : Long.MAX_VALUE)
-                .filter(accumulator -> Arrays.stream(placed).noneMatch(accumulator::equals));
+                .filter(accumulator -> !isPlaced(accumulator)
+                        && (column == 0
+                                || !accumulator.equals(store.accumulators().getFirst())));
+    }
+
+    private boolean isPlaced(Accumulator accumulator) {
+        return Arrays.asList(placed).contains(accumulator);
     }
 
     private void add(StoreId store, int i, Method method, boolean mayRollUp) {

@@ -49,6 +49,15 @@ public record Label(
                 .findFirst();
     }
 
+    /** 0 if it does not say what the column holds. */
+    long outlineOf(int column) {
+        return columns.stream()
+                .filter(each -> each.number == column)
+                .mapToLong(each -> each.id.outline())
+                .findFirst()
+                .orElse(0);
+    }
+
     Label withColumns(List<Column> others) {
         return new Label(store, id, view, grouped, indexed, List.copyOf(others));
     }

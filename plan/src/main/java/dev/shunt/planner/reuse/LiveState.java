@@ -12,6 +12,7 @@ import dev.shunt.planner.layout.GroupKey;
 import dev.shunt.planner.layout.IndexedRows;
 import dev.shunt.planner.layout.Likeness;
 import dev.shunt.planner.layout.LiveRoots;
+import dev.shunt.planner.layout.LiveSide;
 import dev.shunt.planner.layout.Precedent;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.wiring.Circuit;
@@ -58,8 +59,14 @@ public final class LiveState implements Precedent {
     private final Map<String, Set<StoreId>> behindViews = new HashMap<>();
     private final IdentityHashMap<Catalog.Readable, List<Edge>> edgesOfViews = new IdentityHashMap<>();
 
+    private final Map<String, List<StoreId>> inUseByView = new HashMap<>();
     private final RootFinder rootFinder;
+    private final ColumnTracer tracer;
+    private final Map<String, LiveSide.Layout> layouts = new HashMap<>();
+    private final Map<Long, List<List<Long>>> keysByRows = new HashMap<>();
     private final Map<String, LiveRoots> rootsBehindViews = new HashMap<>();
+    private final Map<String, List<Label>> labelsBehindViews = new HashMap<>();
+    private Set<StoreId> feeding;
     private Set<StoreId> rootsOfLookups;
     private LiveRoots roots;
 
@@ -67,6 +74,7 @@ public final class LiveState implements Precedent {
         this.catalog = catalog;
         this.copies = new StoredCopies(Lifting.lift(dataflow));
         this.circuit = copies.withoutCopies();
+        this.tracer = new ColumnTracer(circuit);
         this.rootFinder = new RootFinder(circuit, store -> likeness(store).outline());
         this.storedInUse = storedBehind(_ -> true);
         this.inUse = partsBehind(catalog.relations().values());
@@ -86,6 +94,17 @@ public final class LiveState implements Precedent {
                             .computeIfAbsent(rows.likeness().outline(), _ -> new ArrayList<>())
                             .add(label));
             Store.Derived store = store(label);
+            label.indexed()
+                    .ifPresent(rows -> keysByRows
+                            .computeIfAbsent(rows.joined().outline(), _ -> new ArrayList<>())
+                            .add(store.keyColumns().stream()
+                                    .map(label::outlineOf)
+                                    .toList()));
+            if (inUse.contains(Part.first(store))) {
+                inUseByView
+                        .computeIfAbsent(label.view(), _ -> new ArrayList<>())
+                        .add(store.id());
+            }
             if (store instanceof Store.Ranking) {
                 rankingOutlines.add(label.id().outline());
             }
@@ -179,6 +198,27 @@ public final class LiveState implements Precedent {
     private Stream<List<Edge>> sums(Collection<Catalog.Readable> readables, Set<Part> parts) {
         return Stream.concat(
                 readables.stream().map(this::edgesOf), parts.stream().map(circuit::edgesInto));
+    }
+
+    @Override
+    public LiveSide.Layout layoutOf(String view) {
+        Catalog.Readable readable = catalog.relations().get(view);
+        return readable == null
+                ? LiveSide.Layout.NONE
+                : layouts.computeIfAbsent(
+                        view,
+                        _ -> new LayoutFinder(circuit, labels, tracer, view)
+                                .behind(edgesOf(readable), inUseByView.getOrDefault(view, List.of())));
+    }
+
+    @Override
+    public List<List<Long>> keysOfIndexes(long rows) {
+        return keysByRows.getOrDefault(rows, List.of());
+    }
+
+    @Override
+    public Optional<String> ownerOf(Identity store) {
+        return holding(store).stream().findFirst().map(Label::view);
     }
 
     @Override
@@ -314,10 +354,12 @@ public final class LiveState implements Precedent {
 
     /** The derived stores that the live view of that name depends on, if there is one. */
     List<Label> labelsBehind(String view) {
-        return behindViews.computeIfAbsent(view, this::storesBehind).stream()
-                .sorted(Comparator.comparingInt(StoreId::number))
-                .flatMap(store -> Stream.ofNullable(labels.get(store)))
-                .toList();
+        return labelsBehindViews.computeIfAbsent(
+                view,
+                _ -> behindViews.computeIfAbsent(view, this::storesBehind).stream()
+                        .sorted(Comparator.comparingInt(StoreId::number))
+                        .flatMap(store -> Stream.ofNullable(labels.get(store)))
+                        .toList());
     }
 
     List<Label> groupsBehind(String view) {
@@ -332,10 +374,14 @@ public final class LiveState implements Precedent {
 
     /** Whether another store that is in use is fed from this one. A check does not count, as it is nearly always empty. */
     boolean feedsAnother(StoreId store) {
-        return inUse.stream()
-                .filter(part -> !(circuit.store(part.store()) instanceof Store.Check))
-                .flatMap(part -> circuit.edgesInto(part).stream())
-                .anyMatch(edge -> edge.input().stores().contains(store));
+        if (feeding == null) {
+            feeding = inUse.stream()
+                    .filter(part -> !(circuit.store(part.store()) instanceof Store.Check))
+                    .flatMap(part -> circuit.edgesInto(part).stream())
+                    .flatMap(edge -> edge.input().stores().stream())
+                    .collect(Collectors.toSet());
+        }
+        return feeding.contains(store);
     }
 
     private Likeness likeness(StoreId store) {

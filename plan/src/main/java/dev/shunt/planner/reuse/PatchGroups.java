@@ -14,13 +14,11 @@ import java.util.stream.IntStream;
 final class PatchGroups implements ReuseRule<WantedGroups> {
     @Override
     public Proof<Candidate> consider(WantedGroups wanted) {
-        return Predecessor.nearest(
-                        wanted.design(),
-                        wanted.edges().getFirst(),
-                        wanted.reuse(),
+        return wanted.predecessors()
+                .nearest(
                         store -> matchOf((Store.Groups) store, wanted),
                         Match.NEAREST_FIRST
-                                .thenComparingLong(match -> aggregatesLacked(match.store(), wanted))
+                                .thenComparingDouble(match -> aggregatesLacked(match.store(), wanted))
                                 .thenComparing(
                                         match -> !wanted.reuse().live().inUse().contains(Part.first(match.store()))))
                 .map(nearest -> () -> place(wanted, nearest));
@@ -33,15 +31,21 @@ final class PatchGroups implements ReuseRule<WantedGroups> {
 
     /** The first accumulator says which groups there are, so it decides whether the store is worth patching. */
     private static Proof<Match> matchOf(Store.Groups store, WantedGroups wanted) {
-        return wanted.match(store, store.accumulators().getFirst(), 0);
+        Proof<Match> same = wanted.matchWithSameKeys(store);
+        return same instanceof Proof.Proven || wanted.canRollUp()
+                ? same
+                : wanted.match(store, store.accumulators().getFirst(), 0);
     }
 
     /** Groups that differ only in what they look up count the same rows. */
-    private static long aggregatesLacked(Store.Groups store, WantedGroups wanted) {
-        var live = new Predecessor(store, wanted.reuse().live().labels().get(store.id()));
-        return wanted.design().columns().stream()
-                .filter(column -> store.accumulators().stream().noneMatch(each -> live.holds(each, column.cell())))
-                .count();
+    private static double aggregatesLacked(Store.Groups store, WantedGroups wanted) {
+        return IntStream.range(0, wanted.edges().size())
+                .mapToDouble(column -> 1
+                        - store.accumulators().stream()
+                                .mapToDouble(each -> wanted.similarity(store, each, column))
+                                .max()
+                                .orElseThrow())
+                .sum();
     }
 
     /** Whether a live accumulator needs only the changes of a fork that it looks up, though the count of rows does not read that. */

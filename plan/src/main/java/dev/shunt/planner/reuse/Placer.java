@@ -2,7 +2,6 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.layout.Design;
 import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.layout.RowDesign;
@@ -23,23 +22,19 @@ import java.util.function.Predicate;
 public final class Placer {
     private final ReuseState reuse;
     private final Predicate<Design> isBuiltAnew;
-    private final Set<Identity> notRecomputed;
     private final Map<StoreId, Design> designs = new HashMap<>();
     private final Map<StoreId, PlacedStore> placements = new HashMap<>();
 
-    /** Some stores are built anew, whatever is live. The {@code unpatched} get no forks. */
+    /** Some stores are built anew, whatever is live. */
     public Placer(
             LiveState live,
             Collection<Store.Table> tables,
             List<Design> all,
             Predicate<Design> isBuiltAnew,
-            Set<String> unpatched,
-            Set<Shortcut> avoided,
-            Set<Identity> notRecomputed,
+            Abstentions abstentions,
             IntSupplier numbers) {
-        this.reuse = new ReuseState(live, unpatched, avoided, numbers);
+        this.reuse = new ReuseState(live, abstentions, numbers);
         this.isBuiltAnew = isBuiltAnew;
-        this.notRecomputed = notRecomputed;
         for (Store.Table table : tables) {
             reuse.circuit().put(table);
             reuse.circuit().connect(Part.whole(table.id()), List.of());
@@ -85,14 +80,6 @@ public final class Placer {
         return designs.containsKey(store) ? new Port(port.side(), place(store).column(port.column())) : port;
     }
 
-    private List<ReuseRule<WantedGroups>> rulesFor(GroupDesign groups) {
-        return ReuseRules.FOR_GROUPS.stream()
-                .filter(rule -> !(rule instanceof RecomputeGroups
-                        && (notRecomputed.contains(groups.id())
-                                || groups.secondStage().isPresent())))
-                .toList();
-    }
-
     private Optional<Label> holderOf(Design design) {
         return switch (design) {
             case GroupDesign groups -> KeepGroups.holderOf(groups, reuse.live());
@@ -121,7 +108,7 @@ public final class Placer {
                         reuse);
                 yield anew
                         ? new GroupAssembly(wanted).create(false)
-                        : ReuseRules.apply(rulesFor(groups), wanted, reuse);
+                        : ReuseRules.apply(ReuseRules.FOR_GROUPS, wanted, reuse);
             }
             case RowDesign rows -> {
                 var wanted = new WantedRows(rows, bind(rows.edges()), reuse);

@@ -3,48 +3,60 @@ package dev.shunt.planner.reuse;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
-import dev.shunt.planner.layout.Cell;
-import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
+import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
+import java.util.stream.IntStream;
 
 /**
- * Computes groups anew, but into a fork of those that they replace, and retracts what those hold. New and old cancel
- * as the fork's backfill sorts them, so only the groups that differ are written, and the readers can be patched by just those.
+ * Computes a part anew, but into a fork of the one that it replaces, and retracts what that holds. New and old cancel
+ * as the fork's backfill sorts them, so only the rows that differ are written, and the readers can be patched by just those.
  *
- * <p>Safety: the fork starts as the live groups and follows their changes. One fill retracts all that they hold and
+ * <p>Safety: the fork starts as the live part and follows its changes. One fill retracts all that it holds and
  * another gives all that the new edges do, so it ends as the sum of the new edges, whatever the two mean.
  *
- * <p>It costs a scan of the live groups more than building does. So it is used only if another store reads them, and not
- * for a single group, which is no cheaper to patch than to replace.
+ * <p>It costs a scan of the live part more than building does. So it is used only if another store can then be patched.
  */
-record Recomputation(Store.Groups old, Predecessor predecessor) {
-    static Optional<Recomputation> of(GroupDesign design, List<Predecessor> predecessors, LiveState live) {
-        return predecessors.stream()
-                .map(each -> new Recomputation((Store.Groups) each.store(), each))
-                .filter(each -> each.old.keyWidth() > 0
-                        && each.predecessor.holds(
-                                each.old.accumulators().getFirst(),
-                                design.columns().getFirst().cell())
-                        && live.feedsAnother(each.old.id()))
-                .findFirst();
-    }
+final class Recomputation {
+    private Recomputation() {}
 
     /** The edges that turn a fork of the accumulator into the sum of {@code after}. */
-    List<Edge> edges(Accumulator accumulator, Cell cell, List<Edge> after, ReuseState reuse) {
-        var columns = new ArrayList<Expression>();
-        for (int i = 0; i < old.keyWidth(); i++) {
-            columns.add(new Port(Port.LEFT, i)
-                    .read(after.getFirst().columns().get(i).type()));
+    static List<Edge> of(Store.Groups old, Accumulator accumulator, List<Edge> after, ReuseState reuse) {
+        Edge fed =
+                reuse.circuit().edgesInto(new Part(old.id(), accumulator.id())).getFirst();
+        var columns = new ArrayList<>(leading(fed, old.keyWidth()));
+        columns.add(new Port(Port.LEFT, old.keyWidth() + accumulator.id())
+                .read(fed.columns().getLast().type()));
+        Input input = accumulator.kind().keepsValues()
+                ? new Input.FedValues(old.id(), accumulator.id())
+                : new Input.Scan(old.id());
+        return replacing(List.of(new Edge(input, Expression.TRUE, List.copyOf(columns), Expression.ONE)), after, reuse);
+    }
+
+    /** The same for an index or a ranking. A scan does not show the rows beyond a ranking's limit, so those come from its inputs. */
+    static List<Edge> of(Store.Derived old, List<Edge> after, ReuseState reuse) {
+        List<Edge> fed = reuse.circuit().edgesInto(Part.whole(old.id()));
+        if (old instanceof Store.Ranking) {
+            return replacing(fed, after, reuse);
         }
-        columns.add(new Port(Port.LEFT, old.keyWidth() + accumulator.id()).read(GroupDesign.typeOf(cell)));
-        Input input = cell.isTotal() ? new Input.Scan(old.id()) : new Input.FedValues(old.id(), accumulator.id());
-        var held = new Edge(input, Expression.TRUE, List.copyOf(columns), Expression.ONE);
-        var edges = new ArrayList<>(List.of(held, reuse.filled(held.negated())));
+        List<Expression> columns =
+                leading(fed.getFirst(), fed.getFirst().columns().size());
+        return replacing(
+                List.of(new Edge(new Input.Scan(old.id()), Expression.TRUE, columns, Expression.ONE)), after, reuse);
+    }
+
+    private static List<Expression> leading(Edge fed, int width) {
+        return IntStream.range(0, width)
+                .mapToObj(i -> new Port(Port.LEFT, i).read(fed.columns().get(i).type()))
+                .toList();
+    }
+
+    private static List<Edge> replacing(List<Edge> held, List<Edge> after, ReuseState reuse) {
+        var edges = new ArrayList<>(held);
+        held.forEach(edge -> edges.add(reuse.filled(edge.negated())));
         after.forEach(edge -> edges.add(reuse.filled(edge)));
         return edges;
     }

@@ -5,18 +5,19 @@ import java.util.List;
 
 /**
  * The rules, from the least work to the most. A store is placed by the first whose premises hold, and the last has none.
- * The planner knows no sizes, so where a patch would write more than a second copy, admission asks for a plan without it.
+ * The planner knows no sizes, so where most rows differ, admission asks for a plan in which those stores are no forks.
  */
 final class ReuseRules {
     static final List<ReuseRule<WantedGroups>> FOR_GROUPS =
             List.of(new KeepGroups(), new PatchGroups(), new RollUpGroups(), new RecomputeGroups(), new BuildGroups());
 
     /** For indexes, rankings and checks. */
-    static final List<ReuseRule<WantedRows>> FOR_ROWS = List.of(new KeepRows(), new PatchRows(), new BuildRows());
+    static final List<ReuseRule<WantedRows>> FOR_ROWS =
+            List.of(new KeepRows(), new PatchRows(), new RecomputeRows(), new BuildRows());
 
     private ReuseRules() {}
 
-    /** Places the store, and notes the premises that the shortcuts before its rule lacked. */
+    /** Places the store, and notes the premises that the shortcuts before its rule lacked. That nothing reads a store says nothing of the edit. */
     static <W> PlacedStore apply(List<ReuseRule<W>> rules, W wanted, ReuseState reuse) {
         var lacking = new ArrayList<String>();
         for (ReuseRule<W> rule : rules) {
@@ -28,7 +29,9 @@ final class ReuseRules {
                         return placed;
                     }
                     case Proof.Unproven<ReuseRule.Candidate>(String premise) ->
-                        rule.shortcut().ifPresent(_ -> lacking.add(premise));
+                        rule.shortcut()
+                                .filter(shortcut -> shortcut != Shortcut.RECOMPUTE)
+                                .ifPresent(_ -> lacking.add(premise));
                 }
             }
         }

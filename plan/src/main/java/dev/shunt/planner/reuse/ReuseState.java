@@ -2,13 +2,12 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.expression.Expression;
+import dev.shunt.planner.form.TypeFacts;
 import dev.shunt.planner.layout.Design;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Part;
-import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.planner.wiring.Uniqueness;
 import java.util.ArrayDeque;
@@ -27,9 +26,10 @@ final class ReuseState {
     private record Aside(StoreId model, List<Edge> edges, String view) {}
 
     private final LiveState live;
-    private final Set<String> unpatched;
-    private final Set<Shortcut> avoided;
+    private final Abstentions abstentions;
     private final IntSupplier numbers;
+    private final ColumnTracer tracer;
+    private final Set<StoreId> forked = new HashSet<>();
     /** Live parts have their live edges, and new parts those that they will have after the swap. */
     private final Circuit circuit;
 
@@ -41,12 +41,12 @@ final class ReuseState {
     private final Set<StoreId> filling = new HashSet<>();
     private final Map<Aside, StoreId> setAside = new HashMap<>();
 
-    ReuseState(LiveState live, Set<String> unpatched, Set<Shortcut> avoided, IntSupplier numbers) {
-        this.avoided = avoided;
-        this.unpatched = unpatched;
+    ReuseState(LiveState live, Abstentions abstentions, IntSupplier numbers) {
+        this.abstentions = abstentions;
         this.live = live;
         this.numbers = numbers;
         this.circuit = live.circuit().copy();
+        this.tracer = new ColumnTracer(circuit);
         this.labels = new HashMap<>(live.labels());
     }
 
@@ -85,6 +85,7 @@ final class ReuseState {
     }
 
     void put(Store store, Label label) {
+        store.forkOf().ifPresent(forked::add);
         circuit.put(store);
         labels.put(store.id(), label);
     }
@@ -135,7 +136,7 @@ final class ReuseState {
 
     /** Live stores that the design could start from: its view's own, and those that nothing else is to use. */
     List<Store.Derived> counterparts(Design design, List<Edge> edges) {
-        if (!mayFork(design.view())) {
+        if (!mayFork(design)) {
             return List.of();
         }
         return edges.stream()
@@ -168,11 +169,35 @@ final class ReuseState {
     }
 
     boolean mayUse(Shortcut shortcut) {
-        return !avoided.contains(shortcut);
+        return !abstentions.shortcuts().contains(shortcut);
     }
 
     boolean mayFork(String view) {
-        return !unpatched.contains(view);
+        return !abstentions.views().contains(view);
+    }
+
+    boolean mayFork(Design design) {
+        return mayFork(design.view()) && !abstentions.forks().contains(design.id());
+    }
+
+    boolean mayRecompute(Design design, Store.Derived old) {
+        return mayUse(Shortcut.RECOMPUTE)
+                && !abstentions.recomputations().contains(design.id())
+                && live.feedsAnother(old.id());
+    }
+
+    /** Whether the next version is known by now to have the live store, or a fork of it. */
+    boolean livesOn(StoreId store) {
+        return claimed.contains(store) || forked.contains(store);
+    }
+
+    /** Of what some old edges give in one position, and some new ones in another. It is 0 if the two are of other types. */
+    double similarity(List<Edge> before, int place, List<Edge> after, int column) {
+        return TypeFacts.family(before.getFirst().columns().get(place).type())
+                        == TypeFacts.family(
+                                after.getFirst().columns().get(column).type())
+                ? tracer.of(before, place).similarity(tracer.of(after, column))
+                : 0;
     }
 
     /**
@@ -194,17 +219,6 @@ final class ReuseState {
                 });
     }
 
-    /** The accumulator that the expression reads, if that is all that it does. */
-    Optional<Part> accumulatorRead(Edge edge, Expression expression) {
-        if (!(expression instanceof Expression.Column column)) {
-            return Optional.empty();
-        }
-        Port port = Port.at(column.index());
-        return circuit.store(edge.storeAt(port)) instanceof Store.Groups groups && port.column() >= groups.keyWidth()
-                ? Optional.of(Part.holding(groups, port.column()))
-                : Optional.empty();
-    }
-
     boolean findsOne(Input.Join join) {
         return new Uniqueness(circuit).findsOne(join);
     }
@@ -223,10 +237,6 @@ final class ReuseState {
                     edges);
             return id;
         });
-    }
-
-    boolean startsEmpty(Part part) {
-        return steps.containsKey(part) && !steps.get(part).method().forks();
     }
 
     boolean startsWithRows(StoreId store) {

@@ -6,6 +6,6 @@ public enum Shortcut {
     PATCH,
     /** Coarser groups are added up from finer ones. */
     ROLL_UP,
-    /** Groups are computed again into a fork, so that their readers can be patched. */
+    /** A store with other formulas or inputs is computed again into a fork, so that its readers can be patched. */
     RECOMPUTE
 }

@@ -357,6 +357,7 @@ public final class Transition {
         Set<StoreId> readByPatches = steps.stream()
                 .filter(step -> step.method() == BuildStep.Method.PATCH)
                 .flatMap(step -> step.during().stream())
+                .filter(edge -> !edge.fill())
                 .flatMap(edge -> edge.input().stores().stream())
                 .collect(Collectors.toSet());
         return steps.stream()
@@ -375,6 +376,21 @@ public final class Transition {
     public Set<String> viewsLosingState() {
         return reuse.live().labelsInUse().stream()
                 .filter(label -> !used.contains(Part.first(reuse.live().store(label))))
+                .map(Label::view)
+                .collect(Collectors.toSet());
+    }
+
+    /** Those of them for which some such store has no fork either. */
+    public Set<String> viewsLosingStateOutright() {
+        Set<StoreId> forked = steps.stream()
+                .map(step -> step.part().store())
+                .filter(next::has)
+                .map(reuse::original)
+                .collect(Collectors.toSet());
+        return reuse.live().labelsInUse().stream()
+                .filter(label ->
+                        !used.contains(Part.first(reuse.live().store(label))) && !forked.contains(label.store()))
+                .filter(label -> !(reuse.live().store(label) instanceof Store.Check))
                 .map(Label::view)
                 .collect(Collectors.toSet());
     }

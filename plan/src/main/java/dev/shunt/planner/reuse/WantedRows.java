@@ -2,6 +2,7 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.planner.layout.Pairing;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.reuse.BuildStep.Method;
 import dev.shunt.planner.wiring.Edge;
@@ -46,6 +47,39 @@ record WantedRows(RowDesign design, List<Edge> edges, ReuseState reuse) {
             arranged.add(LookupTree.trimmed(edge.withColumns(List.copyOf(row))));
         }
         return arranged.stream().allMatch(reuse::canRead) ? Optional.of(arranged) : Optional.empty();
+    }
+
+    Predecessors predecessors() {
+        return new Predecessors(design, edges, reuse);
+    }
+
+    /**
+     * For each column, its place among those that a live store's edges give. Empty if some column has none.
+     *
+     * @param isSame whether a column is known to be computed as that in a place is
+     */
+    Optional<List<Integer>> positionsAmong(List<Edge> before, BiPredicate<Integer, Integer> isSame) {
+        int fixed = design.fixedWidth();
+        Pairing pairing =
+                Pairing.of(columns().size(), before.getFirst().columns().size(), (column, place) -> {
+                    if (column < fixed || place < fixed) {
+                        return column.equals(place) ? 1 : -1;
+                    }
+                    if (isSame.test(column, place)) {
+                        return 2;
+                    }
+                    double similarity = reuse.similarity(before, place, edges, column);
+                    return similarity > 0 ? similarity : -1;
+                });
+        return Optional.of(pairing.places()).filter(_ -> pairing.isComplete());
+    }
+
+    /** {@code during} turn a fork of the live store into the sum of {@code after}. */
+    PlacedStore fork(Store.Derived old, List<Integer> positions, Method method, List<Edge> during, List<Edge> after) {
+        var id = new StoreId(reuse.nextNumber());
+        reuse.add(new BuildStep(Part.whole(id), method, design.view(), during), after);
+        reuse.put(Stores.like(old, id, List.of(), Optional.of(old.id())), label(id, positions));
+        return new PlacedStore(id, positions);
     }
 
     PlacedStore build() {

@@ -40,8 +40,7 @@ class EdgePremisesTest {
     private final Store.Table newTable = table(3);
     private final ReuseState reuse = new ReuseState(
             new LiveState(Catalog.EMPTY, new Dataflow(List.of(orders, shops)), List.of()),
-            Set.of(),
-            Set.of(),
+            new Abstentions(Set.of(), Set.of(), Set.of(), Set.of()),
             new AtomicInteger(10)::incrementAndGet);
 
     @Test

@@ -1,0 +1,78 @@
+package dev.shunt.estimate;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.dataflow.Store;
+import dev.shunt.planner.Plan;
+import dev.shunt.planner.Precautions;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+class ForkChoiceTest {
+    private static final int ROWS = 20_000;
+
+    @ParameterizedTest
+    @EnumSource
+    void forksStayWhereFewRowsDiffer(ForkCase edit) {
+        try (EstimateRig rig = edit.loaded(ROWS)) {
+            Plan plan = rig.plan(edit.after(1));
+
+            assertThat(plan.transition().forks()).isPositive();
+            assertThat(rig.forkChoice(plan)).isEqualTo(ForkChoice.ALL_FORKS);
+        }
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void allIsBuiltAnewWhereEveryRowDiffers(ForkCase edit) {
+        try (EstimateRig rig = edit.loaded(ROWS)) {
+            assertThat(chosen(rig, edit.after(100)).transition().forks()).isZero();
+        }
+    }
+
+    /** One late loan more moves all of a member's later loans into other runs. */
+    @Test
+    void aWindowOverRenumberedRunsIsBuiltAnewBelowAFork() {
+        String table = "CREATE TABLE loans (id BIGINT PRIMARY KEY, member BIGINT, kind BIGINT, book BIGINT);";
+        String views = table + """
+                CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE kind < %d) OVER (PARTITION BY member ORDER BY id) AS run FROM loans;
+                CREATE VIEW v AS SELECT id, lag(book) OVER (PARTITION BY member, run ORDER BY id DESC) AS later FROM runs;
+                """;
+        try (var rig = new EstimateRig(table)) {
+            rig.load("loans", ROWS, id -> new Object[] {id, id % 101, id % 97, id % 13});
+            rig.migrate(rig.plan(views.formatted(10)));
+            List<Store> live = rig.live().dataflow().stores();
+
+            assertThat(chosen(rig, views.formatted(12)).transition().stores())
+                    .filteredOn(store ->
+                            store instanceof Store.Ranking && store.keyColumns().size() == 2 && !live.contains(store))
+                    .singleElement()
+                    .matches(store -> store.forkOf().isEmpty());
+        }
+    }
+
+    /** A patch would retract and insert most rows. */
+    @Test
+    void sessionsWithANewThresholdAreGroupedAnew() {
+        String table = "CREATE TABLE loans (id BIGINT PRIMARY KEY, member BIGINT, kind BIGINT, book BIGINT);";
+        String views = table + """
+                CREATE VIEW gaps AS SELECT *, book - lag(book) OVER (PARTITION BY member ORDER BY id) AS gap FROM loans;
+                CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE gap > %d) OVER (PARTITION BY member ORDER BY id) AS run FROM gaps;
+                CREATE VIEW ends AS SELECT *, first_value(kind) OVER (PARTITION BY member, run ORDER BY id) AS opening FROM runs;
+                CREATE VIEW v AS SELECT member, run, opening, min(id), count(DISTINCT book) FROM ends GROUP BY 1, 2, 3;
+                """;
+        try (var rig = new EstimateRig(table)) {
+            rig.load("loans", ROWS, id -> new Object[] {id, id % 101, id % 97, id * id % 53});
+            rig.migrate(rig.plan(views.formatted(20)));
+
+            assertThat(chosen(rig, views.formatted(15)).transition().forks()).isZero();
+        }
+    }
+
+    private static Plan chosen(EstimateRig rig, String definitions) {
+        ForkChoice choice = rig.forkChoice(rig.plan(definitions));
+        return rig.plan(definitions, Precautions.NONE.withoutForksOf(choice.builtAnew()));
+    }
+}
