@@ -5,8 +5,12 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.MigrationReport;
+import dev.shunt.protocol.ToWorker;
+import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.world.World;
 import dev.shunt.topology.NodeId;
+import java.util.Collections;
+import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -60,5 +64,27 @@ class LeadersMoveBackTest {
         assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
         rehearsal.world.runFor(ofSeconds(by - notBefore));
         assertThat(cluster.state().generation().leaders()).contains(victim);
+    }
+
+    @ParameterizedTest(name = "epochs of {0} ms")
+    @CsvSource({"0, 4", "800, 2"})
+    void inABusyClusterItBeginsWithHalfItsShards(int epochMillis, int atFirst) {
+        var rehearsal = new Rehearsal(1, Setup.steady().withShards(12).withSlowestTask(ofMillis(1)), Definition.PLAIN);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.network.chargeFor(request -> ofMillis(request instanceof ToWorker.RunEpoch ? epochMillis : 0));
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        IntSupplier led =
+                () -> Collections.frequency(cluster.state().generation().leaders(), victim);
+        cluster.crash(victim);
+        rehearsal.world.runFor(ofSeconds(10));
+        cluster.timeToWarmUp = ofSeconds(5);
+        cluster.revive(victim);
+
+        rehearsal.world.runUntil("the node lead again", Calm.PATIENCE, () -> led.getAsInt() > 0);
+        rehearsal.world.runFor(ofSeconds(10));
+        assertThat(led.getAsInt()).isEqualTo(atFirst);
+
+        rehearsal.world.runFor(ofSeconds(15));
+        assertThat(led.getAsInt()).isEqualTo(4);
     }
 }

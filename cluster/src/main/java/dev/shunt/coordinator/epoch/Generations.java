@@ -82,8 +82,8 @@ public final class Generations {
         this.roster = roster;
         this.pace = pace;
         disks = new FailingDisks(term, roster);
-        choice = new LeaderChoice(term, roster, disks);
         coldNodes = new ColdNodes(term, roster);
+        choice = new LeaderChoice(term, roster, disks, coldNodes);
         handoverReviewedAt = term.loop().now();
         evenAt = term.loop().now();
         haveLed = new HashSet<>(term.state().generation().leaders());
@@ -257,7 +257,7 @@ public final class Generations {
             return;
         }
         handoverReviewedAt = term.loop().now();
-        coldNodes.review(leadersOf(driver));
+        coldNodes.review(leadersOf(driver), pace.plainEpoch());
         pauseWorthAHandover(driver).ifPresentOrElse(handover::request, handover::callOff);
         if (handover.isReady() && !lead.handOverIfDue()) {
             LOG.info(

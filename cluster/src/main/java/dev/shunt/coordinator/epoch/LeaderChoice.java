@@ -6,6 +6,7 @@ import dev.shunt.coordinator.term.Roster;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -16,8 +17,10 @@ final class LeaderChoice {
     private final LeaderTerm term;
     private final Roster roster;
     private final FailingDisks disks;
+    private final ColdNodes coldNodes;
 
-    LeaderChoice(LeaderTerm term, Roster roster, FailingDisks disks) {
+    LeaderChoice(LeaderTerm term, Roster roster, FailingDisks disks, ColdNodes coldNodes) {
+        this.coldNodes = coldNodes;
         this.term = term;
         this.roster = roster;
         this.disks = disks;
@@ -28,17 +31,41 @@ final class LeaderChoice {
         return disks.isEmpty() && allReplicasAreReady() && !approves(leaders);
     }
 
-    /** Whether these are the best placed. */
+    /** Whether these are the best placed for now. */
     boolean approves(List<NodeId> leaders) {
         return disks.isEmpty()
                 && readyCandidates(this::shouldNotLead)
-                        .map(PlacementPolicy::leaders)
+                        .map(this::leadersForNow)
                         .equals(Optional.of(leaders));
     }
 
     /** Empty while some shard has no usable replica: then the cluster waits, as it must not go on without the data. */
     Optional<List<NodeId>> forANewGeneration() {
-        return readyCandidates(this::shouldNotBeginToLead).map(PlacementPolicy::leaders);
+        return readyCandidates(this::shouldNotBeginToLead).map(this::leadersForNow);
+    }
+
+    /** The best placed, but a beginner gets only the first half of its shards, unless it is needed for those of another. */
+    private List<NodeId> leadersForNow(List<List<NodeId>> candidates) {
+        List<NodeId> best = PlacementPolicy.leaders(candidates);
+        if (coldNodes.beginners().isEmpty() || !allCanLead()) {
+            return best;
+        }
+        var narrowed = new ArrayList<List<NodeId>>();
+        for (int shard = 0; shard < best.size(); shard++) {
+            NodeId leader = best.get(shard);
+            boolean isInFirstHalf = coldNodes.beginners().contains(leader)
+                    && 2 * Collections.frequency(best.subList(0, shard), leader) < Collections.frequency(best, leader);
+            narrowed.add(
+                    isInFirstHalf
+                            ? List.of(leader)
+                            : ifPossibleWithout(coldNodes.beginners()::contains, candidates.get(shard)));
+        }
+        return PlacementPolicy.leaders(narrowed);
+    }
+
+    private boolean allCanLead() {
+        SortedSet<NodeId> usable = roster.usable();
+        return term.shape().staying().stream().allMatch(node -> usable.contains(node) && !shouldNotLead(node));
     }
 
     /** Whether each shard has a replica that is up and will stay, even one that has yet to copy the last checkpoint. */
