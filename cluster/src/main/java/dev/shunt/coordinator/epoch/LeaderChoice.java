@@ -34,9 +34,7 @@ final class LeaderChoice {
     /** Whether these are the best placed for now. */
     boolean approves(List<NodeId> leaders) {
         return disks.isEmpty()
-                && readyCandidates(this::shouldNotLead)
-                        .map(this::leadersForNow)
-                        .equals(Optional.of(leaders));
+                && readyCandidates(this::shouldNotLead).map(this::leadersForNow).equals(Optional.of(leaders));
     }
 
     /** Empty while some shard has no usable replica: then the cluster waits, as it must not go on without the data. */

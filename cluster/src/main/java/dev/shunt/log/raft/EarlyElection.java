@@ -23,6 +23,7 @@ import org.apache.ratis.proto.RaftProtos.RequestVoteReplyProto;
  */
 final class EarlyElection {
     private static final long PATIENCE_MILLIS = 300;
+    private static final long NO_TERM = -1;
 
     /** What a follower knows. */
     record Following(NodeId leader, long term, LogPosition last, VoterSet voters) {}
@@ -31,24 +32,33 @@ final class EarlyElection {
     private final Map<NodeId, CompletableFuture<Boolean>> answers = new HashMap<>();
     private Optional<Following> askedAs = Optional.empty();
 
+    /** One that has stood has no leader any more, and so would grant the pre-votes of those who supported it. */
+    private long yieldedInTerm = NO_TERM;
+
     EarlyElection(Transport transport) {
         this.transport = transport;
     }
 
-    /** Whether to grant this pre-vote, though the leader has been heard from within the timeout. */
+    /** Whether to grant this pre-vote, though the leader has been heard from within the timeout. If so, this voter will not stand early. */
     boolean supports(Candidacy candidacy, Following own) {
         int byLog = candidacy.last().compareTo(own.last);
-        return candidacy.isTrial()
+        boolean supports = candidacy.isTrial()
                 && transport.isRefusedBy(own.leader)
                 && candidacy.term() == own.term
                 && own.voters.current().contains(candidacy.node())
                 && (byLog > 0 || (byLog == 0 && candidacy.node().compareTo(transport.self()) < 0));
+        yieldedInTerm = supports ? own.term : yieldedInTerm;
+        return supports;
     }
 
     /** To be called ten times a second, by a follower that may stand. It asks the others, and a later call has their answers. */
     boolean shouldStand(Following own) {
         if (!transport.isRefusedBy(own.leader)) {
             askedAs = Optional.empty();
+            yieldedInTerm = NO_TERM;
+            return false;
+        }
+        if (yieldedInTerm == own.term) {
             return false;
         }
         if (askedAs.equals(Optional.of(own))) {

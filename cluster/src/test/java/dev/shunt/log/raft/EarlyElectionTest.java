@@ -28,6 +28,10 @@ class EarlyElectionTest {
     private final Map<Integer, Set<Integer>> refusedBy = new HashMap<>();
 
     private final Map<Integer, Long> lastIndexes = new HashMap<>();
+    private final Map<Integer, EarlyElection> elections = new HashMap<>();
+
+    /** Having no leader any more, they grant any pre-vote. */
+    private final Set<Integer> candidates = new HashSet<>();
 
     @Test
     void nobodyStandsWhileTheLeaderIsOnlySilent() {
@@ -80,11 +84,16 @@ class EarlyElectionTest {
     private List<Integer> standing(int... followers) {
         return IntStream.of(followers)
                 .filter(node -> {
-                    var election = new EarlyElection(transportOf(node));
-                    return IntStream.range(0, 3).anyMatch(_ -> election.shouldStand(stateOf(node)));
+                    boolean stands =
+                            IntStream.range(0, 3).anyMatch(_ -> electionOf(node).shouldStand(stateOf(node)));
+                    return stands && candidates.add(node);
                 })
                 .boxed()
                 .toList();
+    }
+
+    private EarlyElection electionOf(int node) {
+        return elections.computeIfAbsent(node, _ -> new EarlyElection(transportOf(node)));
     }
 
     private EarlyElection.Following stateOf(int node) {
@@ -107,7 +116,7 @@ class EarlyElectionTest {
     }
 
     private CompletableFuture<byte[]> answer(int voter, Candidacy candidacy) {
-        boolean granted = new EarlyElection(transportOf(voter)).supports(candidacy, stateOf(voter));
+        boolean granted = candidates.contains(voter) || electionOf(voter).supports(candidacy, stateOf(voter));
         return CompletableFuture.completedFuture(candidacy.answer(granted, TERM));
     }
 }
