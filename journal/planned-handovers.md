@@ -83,7 +83,7 @@ its 1,967 changes only load classes: no loop over rows runs often enough to be c
 |---|---|
 | More made-up rows | Their values come from seven for each column, so that joins meet. Thousands of them make hot keys and huge joins. Not built |
 | Real epochs on a fork of the replicas | A node of a large cluster holds few shards, and what it sends to the others has nowhere to go. Not built |
-| Taking the shards back one at a time | Each step is a handover, and the first still has all the interpreting. Not built |
+| Taking the shards back one at a time | Each step is a handover, and the first still has all the interpreting. Two steps were added later: see below |
 | **Two engines on the heap, fed 2 MB of the replicas' base rows** | Chosen (`Practice`). It inserts, updates and deletes them, with exchanges and checkpoints, for three passes or 15 s |
 
 Its epochs of 11,500 changes took 3.9 s at first, and 0.7 to 1.3 s at the end. One run of each, on a crowded machine; this practice had 20 s.
@@ -99,3 +99,15 @@ Its epochs of 11,500 changes took 3.9 s at first, and 0.7 to 1.3 s at the end. O
 
 The gap of 2.8 s was no longer the return's: there were as long ones before the node led. The price is a slower rolling restart, by up to 10 s a node.
 A node with fewer than 2,000 rows, or with an empty disk, still takes the made-up rows.
+
+**Half its shards first.** The practice alone was not enough: with 15 s of it, and the write window, the first real epochs still took two to four times as long. So while epochs take over 0.5 s, a node leads half its shards
+for 15 s, unless another is away or slow. One run each; the client's own collector stops it for a second or two now and then.
+
+| | Offered | First epoch | Lowest 10 s | Longest gap, s |
+|---|--:|--:|--:|--:|
+| All at once | 22,300 | 2.4 s for 15,000 | 58% | 2.0 |
+| Half first, for 10 s | 18,400 | 0.8 s for 16,000 | 76% | 2.6 |
+| For 15 s | 18,200 | | 78% | 2.2 |
+| The same, and a client without its collector | 29,400 | | 92% | 1.6 |
+
+Only the second run was watched through its second handover, whose first large epoch took 2.0 s for 43,000 writes.

@@ -1,0 +1,66 @@
+# Credits for a node's cores
+
+**Problem.** Each kind of background work had its own brake, or none. Planning, rehearsals, samples, spot checks and repairs ran at the epochs' priority, and took writers' rate
+on small nodes. Backfills were braked where that helped nobody: on forty machines the mean machine was 36-48% busy during changes.
+
+## What the old brakes cost a backfill
+**`BackfillGate`** began no step from 0.8 s to 1.6 s into an epoch, on every node, whether that was computing or waiting at a barrier. These shares follow from the epochs' lengths.
+Steps under way ran on for up to 0.15 s, so the loss was a little less.
+
+| Epochs, back to back | The gate was shut |
+|---|--:|
+| Traced: change 11 of `parcels` on three nodes of one core | 4.4 of 21.3 s |
+| 0.7 to 1.9 s, or 1 to 3 s, evenly spread, as in two runs on forty machines | 36%; 35% |
+| Those of `FortyMachines` | 25% |
+| Under 0.8 s, as nearly all are on one quiet machine | 0 |
+
+Where a node is bound by its cores, little of that was lost, as the epoch used them. It was lost on the nodes that waited, which are those that now [borrow pieces](pieces-on-any-replica.md).
+**The gain in time to live has not been measured.** The simulation cannot show it: it delays an epoch's order, so a node never sees a long epoch, and a change took 25.5 s with and without the gate.
+
+**Grants** cost an unpaced migration nothing, as none were sent. A paced one got none during an epoch, and the next grant but one replaced what it had earned meanwhile. So it fell
+below its admitted pace by up to the epochs' share of the time. That is from reading the code.
+
+## Options
+| | |
+|---|---|
+| A lower priority for all elastic work | Tried for planning, below. Work then gets about a quarter of a contested core even while epochs have time to spare. A thread cannot raise its priority again, so it cannot follow lateness |
+| Epochs always first | Not built. Epochs that run back to back take any time that they are given: shorter ones are smaller, and cost more for each row |
+| Hold whole steps, as the gate did | A step of 0.15 s that begins at a barrier runs on through the next levels |
+| **Processor time, earned for each core that no late epoch is using** | Chosen (`Credits`). Elastic work pays every few milliseconds. The floor is the eighth that admission's bound counts on, and is one constant in both |
+
+A generation's first epoch leaves no floor, for 10 s at most. `ScanPace` keeps `--cpu-share` on the node, from a rate in the epoch's order. Below feature level 6 each epoch brings only the rows earned
+since the last, which is burstier and can be slower.
+
+A thread inherits the priority of the one that starts it, so a pool that grew on a backfill's thread stayed niced. `Urgency` now starts all pools' threads from one that is not.
+
+## What it gives, and what it costs
+Change 11 on three nodes of one core, at 70% of the rate that each cluster had just held. One run each, on a crowded machine, where that rate varied by a factor of 1.7.
+
+| | Offered | Taken | Lowest 10 s | Worst lag, s | Until the build, s | `apply`, s |
+|---|--:|--:|--:|--:|--:|--:|
+| Before | 37,600 | 79% | 33% | 7.8 | 28 | 49 |
+| Credits alone, with planning at nice 5 | 27,100 | 99% | 76% | 4.3 | 70 | 77 |
+| Planning at its own priority, with the write window and the day's other changes | 22,500 | 88% | 72% | 2.5 | 7 | 18 |
+| The same, and a client without its garbage collector | 31,700 | 86% | 43% | 5.1 | 36 | 54 |
+
+**On a full node, writers' gain is the change's loss.** In the second row the coordinator's core had no idle time, and planning had to live on the floor. It now keeps its priority until epochs are late; what that gains
+by itself is not known. The last row misses the aim in the build's last seconds, when epochs keep both versions and exceed the cluster's capacity by themselves. No credit can mend that: admission should have counted it.
+
+## Lines and constants
+| | Before | After |
+|---|--:|--:|
+| `BackfillGate`, `BuildPace` | 129 lines, 2 constants | deleted |
+| `BuildDriver` | 169, 2 | 161, 1 |
+| `Credits`, `ScanPace`, `ScanOrders` | | 243, 5 |
+| `Urgency` | 93, 5 | 122, 5 |
+| `CopyLimits` | 47, 2 | 47, 2 |
+| In all | 438, 11 | 573, 13 |
+
+So the code grew. One rule now covers seven kinds of work, where the gate covered one.
+
+## Not done
+- **Credits for the link and the disk.** A third copy slows down only as far as it gives way for the cores. So `CopyLimits` stays: it bounds the copies that one source sends, and checks that a copy fits.
+- Only an epoch's tasks count as prompt. Sessions, the log and the JVM's compiler compete by priority, and so does elastic code that never calls `giveWay`.
+- Long scans still take turns on half the cores.
+- The coordinator leads a full share of shards. With two shards a node, one fewer for it means three for another.
+- Workers still serve `GRANT_SCANS`, for a coordinator of the last release. The simulation uses it to make a few dozen rows last.
