@@ -20,6 +20,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -91,6 +92,22 @@ class BorrowedPiecesTest {
         timeOf(even);
 
         assertThat(loans()).isEmpty();
+    }
+
+    @Test
+    void aMachineThatWasSlowWithItsOwnPiecesTakesFewOfAnothers() {
+        Rehearsal rehearsal = quiet(setup(CORES));
+        rehearsal.cluster.nodes().forEach(node -> rehearsal.cluster.speeds.put(node, node.number() == 0 ? 1 : 0.2));
+        timeOf(rehearsal);
+
+        assertThat(rowsAskedBy(node -> node.number() != 0).max().orElse(0))
+                .isLessThan(rowsAskedBy(node -> node.number() == 0).min().orElseThrow() / 2);
+    }
+
+    private LongStream rowsAskedBy(Predicate<NodeId> followers) {
+        return sent.stream()
+                .filter(each -> followers.test(each.from) && each.message instanceof LoanMessage.Ask)
+                .mapToLong(each -> ((LoanMessage.Ask) each.message).rows());
     }
 
     @Test

@@ -118,16 +118,23 @@ final class Borrower {
         } else {
             wants.values().stream()
                     .filter(want -> plans.get(want.wanted.scan()).compiled.isDone())
+                    .filter(this::canHelpWith)
                     .max(Comparator.comparingLong(want -> want.wanted.backlog()))
                     .ifPresent(this::join);
         }
+    }
+
+    /** A node that was slow with its own pieces would only hold up one that is nearly done. */
+    private boolean canHelpWith(Want want) {
+        return want.wanted.backlog() >= LOANS_AT_ONCE * (builder.lender.slowdown.factor() - 1);
     }
 
     private void ask() {
         if (loans < LOANS_AT_ONCE) {
             PieceSize size = scan.plan.pieceSize;
             long pieceRows = size.next(Long.MAX_VALUE);
-            long rows = (size.isMeasured() ? size.rowsInThatTime() : pieceRows) * builder.resources.threads();
+            double threads = builder.resources.threads() / builder.lender.slowdown.factor();
+            long rows = (long) ((size.isMeasured() ? size.rowsInThatTime() : pieceRows) * threads);
             var ask = new LoanMessage.Ask(++asks, scan.plan.key, scan.shard, pieceRows, rows);
             NodeId leader = scan.leader;
             isAsking = true;

@@ -46,11 +46,19 @@ final class Lender {
     }
 
     synchronized void add(ScanPieces scan) {
-        slowdown.observe(!builder.scansArePaused, replicas.now());
         if (scans.stream().allMatch(ScanPieces::isDealt)) {
+            observeScans();
             slowdown.forget();
         }
         scans.add(scan);
+        observeScans();
+    }
+
+    /** Call it when they may have begun or ceased to run. */
+    synchronized void observeScans() {
+        slowdown.observe(
+                !builder.scansArePaused && scans.stream().anyMatch(scan -> !scan.isDealt() && !isPaced(scan)),
+                replicas.now());
     }
 
     synchronized void forgetEnded() {
@@ -81,7 +89,7 @@ final class Lender {
     private synchronized Map<NodeId, LoanMessage.Wanted> wants() {
         forgetEnded();
         var wants = new TreeMap<NodeId, LoanMessage.Wanted>();
-        slowdown.observe(!builder.scansArePaused, replicas.now());
+        observeScans();
         if (scans.isEmpty() || builder.scansArePaused) {
             return wants;
         }

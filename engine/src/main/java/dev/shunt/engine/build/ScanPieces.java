@@ -144,6 +144,7 @@ final class ScanPieces {
 
     private Deal announced(Deal deal) {
         if (deal.isLast) {
+            builder.lender.observeScans();
             builder.borrower.review();
         }
         return deal;
