@@ -138,6 +138,9 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A heap that does not grow with the data, and files that are not in memory](state-beyond-the-heap.md)
 - [What each store costs](store-costs.md)
 - [MIN and MAX in two stages](two-stage-extremes.md)
+- [Percentiles and ordered aggregates that do not read their group](percentiles.md)
+- [Joins on a range, and to the latest row](range-joins.md)
+- [A key for UNION ALL](union-keys.md)
 
 ## Writes and sources
 - [A request acts only under a lease](leases-on-requests.md)
