@@ -9,6 +9,7 @@ import dev.shunt.value.SqlException;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -42,6 +43,20 @@ class FailingBoundsTest {
 
                 rig.mirror("DELETE FROM %s WHERE id = 2".formatted(table));
                 assertThat(rig.read("v")).containsExactly(List.of("1"));
+            }
+        }
+    }
+
+    @Test
+    void theLatestRowDoesNotFailForARowWithoutAPartner() throws SQLException {
+        String view =
+                "CREATE VIEW v AS SELECT DISTINCT ON (t.id) share FROM t JOIN (SELECT id, g, 14 / n AS share FROM u) s ON s.g = t.g AND s.id <= t.n ORDER BY t.id, s.id DESC";
+        try (Connection postgres = Postgres.shared().freshDatabase()) {
+            Postgres.execute(postgres, TABLES);
+            try (var rig = new PlannerRig(postgres, List.of(new SourceFile("g.sql", TABLES + view)))) {
+                rig.mirror("INSERT INTO t VALUES (1, 1, 5); INSERT INTO u VALUES (1, 1, 7), (2, 2, 0)");
+
+                assertThat(rig.read("v")).containsExactly(List.of("2"));
             }
         }
     }

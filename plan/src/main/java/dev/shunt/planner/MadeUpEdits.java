@@ -21,11 +21,12 @@ public final class MadeUpEdits {
     private final GraphVersion live;
     private final int firstFreeNumber;
     private final Graph graph;
-    private final GraphNormalizer normalizer = new GraphNormalizer();
+    private final GraphNormalizer normalizer;
 
     public MadeUpEdits(Planner planner, GraphVersion live, int firstFreeNumber) {
         this.live = live.withoutOutputs();
         this.firstFreeNumber = firstFreeNumber;
+        normalizer = new GraphNormalizer(planner::featureLevel);
         graph = new ClockedGraph(planner.read(live.sources()), live.sources(), live.catalog(), Instant.now()).graph();
     }
 

@@ -73,6 +73,10 @@ public final class Planner {
         return new Planner(reader, normalizer, precautions, stores);
     }
 
+    int featureLevel() {
+        return normalizer.featureLevel();
+    }
+
     /** Does ahead of time what the next plan from this version would begin with. It changes no plan. */
     public void prepareFor(GraphVersion live) {
         var graph = new ClockedGraph(read(live.sources()), live.sources(), live.catalog(), Instant.now());

@@ -13,6 +13,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** Finds the new stores of a plan for which one write reads a whole group, though it may change only one row of the result. */
@@ -29,14 +30,14 @@ public final class WholeGroupReads {
     /** A sentence for each view and cause. The planner knows no sizes, so it says so of small groups too. */
     public static List<String> inWords(Plan plan) {
         var finder = new WholeGroupReads(plan);
+        Set<StoreId> forks = plan.transition().stores().stream()
+                .filter(store -> store.forkOf().isPresent())
+                .map(Store::id)
+                .collect(Collectors.toSet());
         return new TreeMap<>(plan.work())
                 .entrySet().stream()
                         .flatMap(work -> work.getValue().stores().stream()
-                                .filter(id -> plan.transition()
-                                        .storesById()
-                                        .get(id)
-                                        .forkOf()
-                                        .isEmpty())
+                                .filter(id -> !forks.contains(id))
                                 .flatMap(id -> finder.causeIn(finder.stores.get(id)).stream())
                                 .distinct()
                                 .map(cause -> cause.formatted(work.getKey())))

@@ -194,9 +194,11 @@ final class LatestRows {
                 .filter(_ -> rest.size() == 1 && keepsPartitions)
                 .flatMap(_ -> comparison(rest.getFirst()))
                 .filter(test -> leadsUpTo(test, time.get(), choice.places))
-                .filter(test -> Stream.of(own, key, List.of(test.own))
-                        .flatMap(List::stream)
-                        .noneMatch(value -> Relations.canFailOver(timed, Expressions.shift(value, -start))))
+                // The window computes these for rows that have no partner too, and all of its input's columns.
+                .filter(test -> !Relations.canFail(timed)
+                        && Stream.of(own, key, List.of(test.own))
+                                .flatMap(List::stream)
+                                .noneMatch(Facts::canFail))
                 .map(test -> withNext(test, own, key, time.get(), choice.places));
     }
 
@@ -296,6 +298,7 @@ final class LatestRows {
         }
         if (!(rows instanceof Relation.Join pairs)
                 || pairs.kind() != JoinKind.INNER
+                || Relations.canFail(values.input())
                 || values.keys().stream()
                         .anyMatch(key -> Expressions.columns(key).length() > Relations.width(pairs.left()))) {
             return asked;
