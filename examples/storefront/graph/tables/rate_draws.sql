@@ -1,0 +1,4 @@
+CREATE TABLE rate_draws (
+  id BIGINT PRIMARY KEY,
+  euros NUMERIC(8, 4) NOT NULL
+);
