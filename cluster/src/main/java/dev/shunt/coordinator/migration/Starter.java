@@ -2,7 +2,6 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Budget;
-import dev.shunt.change.Timeline;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Spans;
 import dev.shunt.coordinator.term.StepFailedException;
@@ -55,13 +54,16 @@ public final class Starter {
 
     /** If the step begins a migration, its timeline gets these spans. */
     CompletableFuture<Result> record(Step step, Spans spans) {
-        long start = term.loop().wallMillis();
-        return record(step).thenApply(result -> {
-            if (result instanceof Result.Applied && step instanceof Step.BeginMigration begun) {
-                spans.endNow(Timeline.Kind.START, start);
-                term.timelines().add(begun.migration().id(), spans);
+        if (!(step instanceof Step.BeginMigration(Migration migration, int _))) {
+            return record(step);
+        }
+        String token = migration.submission().token();
+        term.timelines().propose(token, spans);
+        return record(step).whenComplete((result, _) -> {
+            if (result instanceof Result.Applied) {
+                term.timelines().adopt(migration.id(), token);
             }
-            return result;
+            term.timelines().withdraw(token);
         });
     }
 

@@ -28,8 +28,11 @@ final class TimelineKeeper {
         if (!generations.isServing()) {
             timelines.backfillsStopped();
         }
-        journal.running()
-                .forEach(running -> timelines.awaits(running.migration().id(), awaitedBy(running)));
+        for (RunningMigration running : journal.running()) {
+            timelines.adopt(
+                    running.migration().id(), running.migration().submission().token());
+            timelines.awaits(running.migration().id(), awaitedBy(running));
+        }
         for (long migration : timelines.migrations()) {
             if (journal.running(migration).isEmpty()) {
                 timelines.awaits(migration, Optional.empty());

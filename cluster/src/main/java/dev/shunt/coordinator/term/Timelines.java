@@ -15,6 +15,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
 import java.util.stream.Stream;
 
@@ -31,7 +32,10 @@ public final class Timelines {
         }
     }
 
+    private record Proposal(Spans spans, long atMillis) {}
+
     private final LongSupplier clock;
+    private final Map<String, Proposal> proposed = new ConcurrentHashMap<>();
     private final Map<Long, Recording> byMigration = new TreeMap<>();
     private final Map<BackfillId, StageRecord> running = new HashMap<>();
 
@@ -50,6 +54,25 @@ public final class Timelines {
 
     private Recording recordingOf(long migration) {
         return byMigration.computeIfAbsent(migration, _ -> new Recording(newSpans()));
+    }
+
+    /** For a migration that is being logged. It may be swapped in before its author hears that it has begun. */
+    public void propose(String token, Spans spans) {
+        proposed.put(token, new Proposal(spans, clock.getAsLong()));
+    }
+
+    /** Gives the migration the spans that were proposed with its token, unless it has them. */
+    public void adopt(long migration, String token) {
+        Proposal proposal = proposed.remove(token);
+        if (proposal != null) {
+            proposal.spans.endNow(Kind.START, proposal.atMillis);
+            add(migration, proposal.spans);
+        }
+    }
+
+    /** Safe from any thread, as a failed append ends on the log's. */
+    public void withdraw(String token) {
+        proposed.remove(token);
     }
 
     public void add(long migration, Spans more) {
