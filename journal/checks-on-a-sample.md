@@ -35,7 +35,21 @@ The sample alone shows 52. The two that it misses differ in under one row in a t
 **That is what the speed costs.** Folding also breaks what ties two tables' rows beyond their keys, and only the ends of a key are seen.
 
 Eight mistakes pass because drawn rows reached their view. The sample shows seven of them, so sampling every affected view would leave two.
-We did not: any disagreement of the plain evaluation would then roll back changes that pass today, and we could not try that on enough graphs.
+We did not, as any disagreement of the plain evaluation would then roll back changes that pass today. A trial speaks for it, though: in 65 changes of the examples,
+at 40,000 rows, the sample reached 902 of the 916 affected views, and raised no false alarm. It could then start with the build, and spare the rehearsal its further draws.
+
+## Time
+`shunt bench --workload examples/parcels --rows 10000000 --rate 30000 --nodes 5 --seed 5 --settle 11 --hold 1`, on 32 quiet cores, three runs each in turns.
+"Before" is the same commit without this change and without [the longer warm-up](timelines.md#the-fixed-cost). It has the weaker check of `c1ad8fcb`, which scans for no view that the search reached.
+
+| Seconds, over the 12 changes | Before | After |
+|---|--:|--:|
+| Waited for the check | 1.08, 0.68, 0.69 | 0.34, 0.30, 0.30 |
+| Waited for the rehearsal | 1.24, 0.85, 0.94 | 0.52, 0.54, 0.47 |
+| Time to live | 16.9, 14.4, 14.2 | 14.0, 13.5, 12.7 |
+| The first build's check | 0.38, 0.37, 0.36 | 0.02, 0.01, 0.00 |
+
+So the check is 2.2 to 2.4% of the time. What is left is in builds that end before their sample does. Forty machines have not been tried.
 
 ## Steps in place of the clock
 A run costs about a third of a millisecond for each column of its stores and views, and an evaluation of the search counts as one step. Somebody who waits

@@ -90,3 +90,4 @@ Any keys are sound, but wrong guesses would show no missing row. So a match coun
 
 The last was taken out again, as it gained too little to be sure of. The remaining scan still follows the build, one view at a time, and grows with the tables.
 Running it beside the build was not tried: the two sides would stand at different points. [A rehearsal that searches](rehearsals-that-see.md) leaves few views to it.
+Since then, [a sample has replaced that scan](checks-on-a-sample.md) over large tables.
