@@ -134,6 +134,8 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A patch starts from the rows that differ](patches-from-what-differs.md)
 - [Grants](grants.md)
 - [Slower machines lead fewer shards](leaders-by-speed.md), and what replaced that: [any replica scans pieces of a backfill](pieces-on-any-replica.md)
+- [Room to grow: what more shards cost](room-to-grow.md)
+- [Loading copies, and the shuffle: measured, and left alone](copies-and-the-shuffle.md)
 - [Reads for applications](reads-for-applications.md)
 - [A heap that does not grow with the data, and files that are not in memory](state-beyond-the-heap.md)
 - [What each store costs](store-costs.md)

@@ -12,6 +12,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.batch.Sizes;
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.StateSnapshot;
 import dev.shunt.storage.StorageException;
 import dev.shunt.testing.Switchboard;
 import dev.shunt.topology.NodeId;
@@ -67,6 +68,44 @@ class ReplicationTest {
         rig.start(B);
         assertThat(rig.node(B).present()).containsExactly(SHARD);
         assertRows(rig.lead(B), SPACE, 200);
+    }
+
+    @Test
+    void aFollowerReadsAStagedCheckpointWhoseFilesStayUntilItIsClosed() {
+        rig.write(0, 100);
+        rig.save(B);
+        CheckpointId first = rig.next();
+        List<String> files = rig.names(B);
+
+        try (StateSnapshot read = rig.node(B).read(SHARD, first).join()) {
+            rig.recordAndInstall();
+            rig.state.drop(SPACE);
+            rig.checkpoint(B);
+            rig.checkpoint(B);
+
+            assertThat(rig.names(B)).isNotEmpty().containsAll(files);
+            assertRows(read, SPACE, 100);
+        }
+        rig.checkpoint(B);
+
+        assertThat(rig.names(B)).doesNotContainAnyElementsOf(files);
+    }
+
+    @Test
+    void aFollowerReadsALaterCheckpointButNoEarlierOneAndNoneOfAnotherGeneration() {
+        rig.write(0, 100);
+        rig.checkpoint(B);
+        CheckpointId first = rig.recorded;
+        rig.write(100, 200);
+        rig.checkpoint(B);
+
+        try (StateSnapshot read = rig.node(B).read(SHARD, first).join()) {
+            assertRows(read, SPACE, 200);
+        }
+        for (CheckpointId other : List.of(rig.next(), new CheckpointId(first.generation() - 1, first.number()))) {
+            assertThatThrownBy(() -> rig.node(B).read(SHARD, other).join()).hasCauseInstanceOf(StorageException.class);
+        }
+        assertThatThrownBy(() -> rig.node(C).read(SHARD, first).join()).hasCauseInstanceOf(StorageException.class);
     }
 
     @Test
