@@ -58,6 +58,23 @@ class AddedFoldsTest {
     }
 
     @Test
+    void aRevertFindsTheFoldsThatWereRetained() {
+        live = planner.plan(GraphVersion.EMPTY, graph(TOTAL), OPTIONS, 1);
+        var retaining = new PlanOptions(false, false, true, Optional.empty(), 60_000, false);
+        Plan edit = planner.plan(live.next(), graph(LAG), retaining, live.nextFreeNumber());
+        GraphVersion retained = edit.next().pruned(List.of(live.next()), Set.of());
+        GraphVersion released = retained.released();
+
+        assertThat(retained.retainsPrior()).isTrue();
+        assertThat(AddedFolds.of(retained, planner.plan(retained, graph(TOTAL), OPTIONS, edit.nextFreeNumber()))
+                        .sampled())
+                .isEmpty();
+        assertThat(AddedFolds.of(released, planner.plan(released, graph(TOTAL), OPTIONS, edit.nextFreeNumber()))
+                        .sampled())
+                .hasSize(1);
+    }
+
+    @Test
     void aBoundedFrameNeedsNoSamples() {
         load(1);
 

@@ -90,7 +90,8 @@ record CostReporter(LeaderTerm term) {
                         : "groups";
             case Store.Index index when index.order().isPresent() -> "index";
             case Store.Index index -> index.mostListed().isPresent() ? "join referrers" : "join rows";
-            case Store.Ranking ranking -> ranking.calls().isEmpty() ? "ranking" : "window";
+            case Store.Ranking ranking ->
+                ranking.window().isPresent() || ranking.stack().isPresent() ? "window" : "ranking";
             case Store.Check _ -> "check";
             case Store.Output _ -> "changelog";
         };

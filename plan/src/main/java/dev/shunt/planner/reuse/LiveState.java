@@ -271,6 +271,11 @@ public final class LiveState implements Precedent {
         return edgesOf(catalog.relations().get(view));
     }
 
+    /** How each live table and view is read. */
+    Stream<List<Edge>> readers() {
+        return catalog.relations().values().stream().map(this::edgesOf);
+    }
+
     private List<Edge> edgesOf(Catalog.Readable readable) {
         return edgesOfViews.computeIfAbsent(readable, _ -> copies.withoutCopies(readable.flows()));
     }

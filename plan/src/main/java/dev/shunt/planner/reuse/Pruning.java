@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.wiring.Circuit;
+import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Lifting;
 import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
@@ -20,6 +21,7 @@ public final class Pruning {
     private final List<Label> labels;
     private final Set<Part> kept = new HashSet<>();
     private final int used;
+    private final UsedCalls usedCalls;
     private final UsedCalls calls;
 
     public Pruning(Catalog catalog, Dataflow dataflow, List<Label> labels) {
@@ -27,13 +29,15 @@ public final class Pruning {
         circuit = Lifting.lift(dataflow);
         add(readBy(catalog, circuit));
         used = kept.size();
-        calls = new UsedCalls(circuit);
-        catalog.relations().values().forEach(readable -> calls.admit(Lifting.lift(readable.flows(), circuit)));
+        List<List<Edge>> readers = readersOf(catalog, circuit);
+        usedCalls = UsedCalls.by(readers, kept, circuit);
+        calls = UsedCalls.by(readers, List.of(), circuit);
     }
 
     /** Keeps what is still here of the state that another version reads. */
     public void keepStateOf(Catalog catalog, Dataflow dataflow) {
         Circuit other = Lifting.lift(dataflow);
+        readersOf(catalog, other).forEach(calls::admit);
         add(other.upstreamOf(readBy(catalog, other)).stream()
                 .filter(circuit::has)
                 .toList());
@@ -49,7 +53,7 @@ public final class Pruning {
     }
 
     public boolean keepsMoreThanIsUsed() {
-        return kept.size() > used;
+        return kept.size() > used || !usedCalls.includes(calls);
     }
 
     public Dataflow dataflow() {
@@ -77,6 +81,12 @@ public final class Pruning {
 
     private Stream<Part> earlierInStore(Part part) {
         return Part.of(circuit.store(part.store())).stream().takeWhile(other -> !other.equals(part));
+    }
+
+    private static List<List<Edge>> readersOf(Catalog catalog, Circuit circuit) {
+        return catalog.relations().values().stream()
+                .map(readable -> Lifting.lift(readable.flows(), circuit))
+                .toList();
     }
 
     private static Set<Part> readBy(Catalog catalog, Circuit circuit) {

@@ -46,6 +46,7 @@ public final class Transition {
     /** That, and what is retained of the old. */
     private final Set<Part> kept;
 
+    private final boolean retainsCalls;
     private final List<BuildStep> steps;
     private final Lowering after;
     /** After the swap, without copies. */
@@ -107,9 +108,11 @@ public final class Transition {
         readers.values().forEach(limits::admit);
         kept.forEach(part -> limits.admit(stored.edgesInto(part)));
         limits.applyTo(stored);
-        var calls = new UsedCalls(stored);
-        readers.values().forEach(calls::admit);
-        kept.forEach(part -> calls.admit(stored.edgesInto(part)));
+        UsedCalls calls = UsedCalls.by(readers.values(), kept, stored);
+        if (retain) {
+            live.readers().forEach(calls::admit);
+        }
+        retainsCalls = !UsedCalls.by(readers.values(), used, stored).includes(calls);
         calls.dropTheRest();
         after = new Lowering(stored, kept, reuse::nextNumber);
         lifted = new StoredCopies(Lifting.lift(after.dataflow()));
@@ -369,7 +372,7 @@ public final class Transition {
     }
 
     public boolean retainsAny() {
-        return kept.size() > used.size();
+        return kept.size() > used.size() || retainsCalls;
     }
 
     /** The views for which the live version keeps a store that the new one does not need. */

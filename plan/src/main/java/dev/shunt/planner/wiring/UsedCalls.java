@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.WindowStack;
 import java.util.BitSet;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -16,6 +17,14 @@ public final class UsedCalls {
 
     public UsedCalls(Circuit circuit) {
         this.circuit = circuit;
+    }
+
+    /** Those that some readers need, or the inputs of some parts. */
+    public static UsedCalls by(Collection<List<Edge>> readers, Collection<Part> parts, Circuit circuit) {
+        var calls = new UsedCalls(circuit);
+        readers.forEach(calls::admit);
+        parts.forEach(part -> calls.admit(circuit.edgesInto(part)));
+        return calls;
     }
 
     public void admit(List<Edge> readers) {
