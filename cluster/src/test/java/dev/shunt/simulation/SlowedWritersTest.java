@@ -60,6 +60,19 @@ class SlowedWritersTest {
     }
 
     @Test
+    void andIfAChangeHasMadeThemCostlySinceTheirLastBurst() {
+        var writers = new Writers(3, 500_000);
+        IntStream.range(0, 40).forEach(_ -> writers.write("customers", 1_000));
+        writers.world.runFor(ofSeconds(5));
+        writers.await(writers.cluster.operator.migrate(GRAPH.toggle(Feature.OTHER_KEY)));
+        writers.charge(epoch -> ofMillis(2).multipliedBy(rowsOf(epoch)), Duration.ZERO);
+
+        IntStream.range(0, 8).forEach(_ -> writers.keepWriting("customers", 200, Duration.ZERO));
+
+        writers.assertBothPromisesFor(ofSeconds(30));
+    }
+
+    @Test
     void andThoughRowsCostFarMoreThanTheirTablesEarlierOnes() {
         var writers = new Writers(3);
         writers.write("customers", 3_800);
@@ -152,13 +165,17 @@ class SlowedWritersTest {
         private int overdue;
 
         Writers(int nodes) {
+            this(nodes, 5_000);
+        }
+
+        Writers(int nodes, long epochRows) {
             cluster = new SimulatedCluster(
                     world,
                     Setup.steady()
                             .withNodes(nodes, 3)
                             .withSlowestTask(ofMillis(2))
                             .with(new SimulatedReplicas.Hardware(ofMillis(5), ofMillis(300), 100_000))
-                            .with(new Limits(100_000_000, 5_000, 1_000)));
+                            .with(new Limits(100_000_000, epochRows, 1_000)));
             await(cluster.operator.setUp(GRAPH, cluster.rows));
             cluster.traffic.stop();
             world.runFor(ofSeconds(10));

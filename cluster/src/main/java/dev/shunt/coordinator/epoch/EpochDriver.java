@@ -427,7 +427,8 @@ final class EpochDriver {
         boolean sameBuilds = stage.map(Stage::filling).equals(next.map(Stage::filling));
         if (stage.isPresent()) {
             pace.loads().forget();
-            window.keepOnly(work.dataflow().storesById()::containsKey);
+            window.dataflowChanged(
+                    work.dataflow().storesById()::containsKey, term.loop().now());
         }
         stage = next;
         unsent = true;

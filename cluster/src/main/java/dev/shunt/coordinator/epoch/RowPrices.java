@@ -6,6 +6,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 
 /**
  * Learns the seconds of work that a written row of each table costs. An epoch corrects the prices of all its tables by one factor, so
@@ -77,6 +78,12 @@ final class RowPrices {
         if (surpriseOf(rows, workSeconds) <= 1) {
             learn(rows, workSeconds);
         }
+    }
+
+    /** As if no epoch had had more than these rows of each table. */
+    void trustNoFurtherThan(ToLongFunction<StoreId> rows) {
+        prices.replaceAll((table, price) -> new RowPrice(
+                table, price.seconds(), Math.min(price.knownRows(), MOST_GROWTH * rows.applyAsLong(table))));
     }
 
     void keepOnly(Predicate<StoreId> tables) {

@@ -27,6 +27,7 @@ public final class WriteWindow {
     private static final double TIMES_WHEN_COLD = 3;
 
     private static final long FIRST_EPOCH_ROWS = 100_000;
+    private static final long LEAST_EPOCH_ROWS = 5_000;
 
     private record Write(CommitPoint point, WriteSize size) {}
 
@@ -34,6 +35,7 @@ public final class WriteWindow {
     private final RowPrices prices;
     private final UntriedWrites untried;
     private final Stalls stalls = new Stalls();
+    private final RecentRows recent = new RecentRows();
 
     private final Deque<WriteSize> onTheirWay = new ArrayDeque<>();
     private final Deque<Write> waiting = new ArrayDeque<>();
@@ -143,6 +145,7 @@ public final class WriteWindow {
         }
         untried.committed(newest, point, size, now);
         stalls.committed(point, now);
+        recent.add(size, now);
         newest = point;
         if (!computed.covers(point)) {
             waiting.addLast(new Write(point, size));
@@ -218,7 +221,7 @@ public final class WriteWindow {
 
     /** About how many rows of the usual tables make a full epoch. */
     public long rowsOfAFullEpoch() {
-        return Math.min(fullEpochRows, mostEpochRows);
+        return Math.min(Math.max(fullEpochRows, LEAST_EPOCH_ROWS), mostEpochRows);
     }
 
     /** Only a checkpoint lessens the replay, so nobody waits for that while none can be taken. */
@@ -249,9 +252,14 @@ public final class WriteWindow {
         return prices.all();
     }
 
-    void keepOnly(Predicate<StoreId> tables) {
-        prices.keepOnly(tables);
-        untried.keepOnly(tables);
+    /**
+     * Rows may cost far more from now on. Traffic that goes on shows that within an epoch, so it keeps its prices. But a load from before
+     * there were any views must not let the next one in at once.
+     */
+    void dataflowChanged(Predicate<StoreId> remains, Duration now) {
+        prices.keepOnly(remains);
+        untried.keepOnly(remains);
+        prices.trustNoFurtherThan(table -> recent.of(table, now));
     }
 
     /** The tables of which one transaction, that ends between the two points, has more rows than are known to show in time. */

@@ -67,6 +67,19 @@ class WriteWindowTest {
         assertThat(ignorant.fill(Duration.ZERO).againstTaking()).contains(Slowdown.SHARDS_BEHIND);
     }
 
+    @ParameterizedTest
+    @CsvSource({"1, true", "5, false"})
+    void aSwapKeepsTheRoomOnlyOfTrafficThatGoesOn(int secondsLater, boolean hasRoom) {
+        window.committed(new CommitPoint(1), size(TABLE, 50_000), Duration.ZERO);
+        compute(1, Costs.of(0, 0.1));
+        Duration now = Duration.ofSeconds(secondsLater);
+
+        window.dataflowChanged(_ -> true, now);
+        window.appending(size(TABLE, 200_000));
+
+        assertThat(window.fill(now).againstTaking().isEmpty()).isEqualTo(hasRoom);
+    }
+
     @Test
     void aCheapTableSaysNothingOfAnother() {
         window.committed(new CommitPoint(1), size(TABLE, 50_000), Duration.ZERO);
