@@ -33,6 +33,19 @@ The others needed no new store. A `mode` is the first row of a ranking of the va
 | `string_agg(DISTINCT ...)` of five values | 17 | 14,316 | 14 | 15 | 15 |
 | `MIN` and `MAX`, unchanged | 19 | 32 | 19 | 32 | 47 |
 
+`shunt bench` on `rivers`, with 4M rows, 20,000 changes a second and three nodes, on a quiet machine of 32 cores. The commit `688bff04` and its parent ran in turn, three times each:
+
+| | Before | After |
+|---|--:|--:|
+| Change 03, which adds the median, s | 2.60, 1.71, 1.72 | 0.82, 0.93, 0.87 |
+| Change 04, which does not touch it | 1.27, 1.16, 0.91 | 0.73, 0.71, 0.69 |
+| Change 05, likewise | 0.98, 1.05, 1.03 | 0.71, 0.74, 0.95 |
+| p99 of the lag during the changes, ms | 1,246; 1,243; 1,560 | 822; 961; 928 |
+| Changes a second, lowest in 10 s | 19,713; 19,875; 19,888 | 19,950; 19,950; 19,625 |
+| Processor seconds of a whole run | 602, 503, 495 | 406, 395, 390 |
+
+With so many cores, and only a few seconds of the median, the rate held either way.
+
 On one node of a busy machine, once each: a p95 in three groups of 120,000 rows fell from 284 µs a write to 1, and its build from 5.3 MB to 2.2. With 3M rows in a group, a row shows in 0.04 s.
 
 **What it costs.** A small group is read three times in an epoch: to see whether it has grown, and for its old and its new result. Each fraction has its own trace. One trace for all fractions of a value would save that, but an
