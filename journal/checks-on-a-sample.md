@@ -49,7 +49,10 @@ at 40,000 rows, the sample reached 902 of the 916 affected views, and raised no 
 | Time to live | 16.9, 14.4, 14.2 | 14.0, 13.5, 12.7 |
 | The first build's check | 0.38, 0.37, 0.36 | 0.02, 0.01, 0.00 |
 
-So the check is 2.2 to 2.4% of the time. What is left is in builds that end before their sample does. Forty machines have not been tried.
+So the check is 2.2 to 2.4% of the time. What is left is in builds that end before their sample does. 
+
+On forty machines, at `49354715`, the 12 changes waited 0.5 s for their checks, where `f18330ba` waited 326, on other machines. But the metadata change 07 used up its 0.5 s, and left
+a view uncompared that `f18330ba` had compared in 0.37 s. Such views now go on to a sample, and the check's threads have the usual priority again. That has not been tried there.
 
 ## Steps in place of the clock
 A run costs about a third of a millisecond for each column of its stores and views, and an evaluation of the search counts as one step. Somebody who waits

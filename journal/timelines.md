@@ -51,3 +51,7 @@ It writes 1.4 MB, but a new key of its groups makes it read every parcel with it
 at 10 million rows, and so about 650 at 3 billion, if the caches did as well. The machines were 38% busy, and 31% with ingest alone. Seven points of 160 cores for 45 s are 500 core-seconds.
 So the work was about as expected, and about 11 of some 110 free cores did it at a time. The log has one handover in those 45 s, and machines rated at a twentieth of the others.
 We infer that its two stages waited for the slowest leaders. That run had no timeline, so this is not shown. With all free cores it would take 6 s.
+
+At `49354715`, where followers scan too, it took 14.8 s on another forty machines. Its timeline has 1.84 billion rows and 490 core-seconds in a first stage of 8.9 s.
+A second stage of 0.2 core-seconds, the start and the waits for epochs took 4.6 s, as an epoch there lasts about 1.6 s. **So on many machines each stage costs an epoch or two, however small it is.**
+Over all 12 changes of that run, epochs were waited for during 21 s of 260, and estimates during 9.6. We take the 4.6 s of change 11's estimate for a close look.

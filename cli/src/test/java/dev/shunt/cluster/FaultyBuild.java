@@ -26,6 +26,11 @@ final class FaultyBuild {
         return trigger.resolveSibling("crash");
     }
 
+    /** While it exists, the next comparison on real keys takes it, and a second longer. */
+    static Path slowTrigger(Path trigger) {
+        return Path.of(crashTrigger(trigger) + ".cold");
+    }
+
     /** Gives its launcher. */
     static Path buildIn(Path home, Path trigger) throws IOException {
         Path classes = Files.createDirectories(home.resolve("classes"));

@@ -164,10 +164,8 @@ class WrongRowsIT {
     @ParameterizedTest
     @CsvSource({"sales, false", "visits, true"})
     void norDoesOneThatOnlyRareValuesShow(String table, boolean isLarge) throws SQLException {
-        for (int part = 0; isLarge && part < 20; part++) {
-            execute(IntStream.range(part * SALES, (part + 1) * SALES)
-                    .mapToObj("(%d, 1, 1)"::formatted)
-                    .collect(Collectors.joining(",", "INSERT INTO visits VALUES ", "")));
+        if (isLarge) {
+            fillVisits();
         }
         String added = GRAPH
                 + "CREATE MATERIALIZED VIEW rare AS SELECT kind, sum(id) FILTER (WHERE (id + shop * kind) %% 500 <> 377 * abs(kind) %s) AS n FROM "
@@ -191,6 +189,29 @@ class WrongRowsIT {
                         .contains("migration %d: compared 1 of 1 unrehearsed views on a sample".formatted(right.id())))
                 .isEqualTo(isLarge);
         cluster.apply(GRAPH, "--retain", "0");
+    }
+
+    @Test
+    void norDoesAMetadataChangeWhoseCheckOnRealKeysRunsOutOfTime() throws IOException, SQLException {
+        fillVisits();
+        String added = GRAPH + "CREATE MATERIALIZED VIEW odd AS SELECT id, id::bigint % 500 = 377::bigint * kind "
+                + MISREAD + " AS rare FROM visits WHERE id::bigint > shop::bigint * shop + 180";
+        Path slow = Files.createFile(FaultyBuild.slowTrigger(trigger));
+
+        Result applied = cluster.shunt("apply", cluster.graph(added).toString(), "--yes");
+
+        assertThat(slow).doesNotExist();
+        assertThat(applied.exit()).as("%s", applied).isEqualTo(Exit.ROLLED_BACK);
+        assertThat(applied.out()).contains("on real rows the new odd differs from its SQL", "No row was touched");
+    }
+
+    private static void fillVisits() throws SQLException {
+        boolean isEmpty = query("SELECT id FROM visits LIMIT 1").isEmpty();
+        for (int part = 0; isEmpty && part < 20; part++) {
+            execute(IntStream.range(part * SALES, (part + 1) * SALES)
+                    .mapToObj("(%d, 1, 1)"::formatted)
+                    .collect(Collectors.joining(",", "INSERT INTO visits VALUES ", "")));
+        }
     }
 
     private static String logOfTheNode() {

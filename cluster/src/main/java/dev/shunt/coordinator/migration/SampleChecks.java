@@ -32,7 +32,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs a {@link SampleCheck} beside each build over large tables, so that the views which it compares need no scan afterwards.
+ * Runs a {@link SampleCheck} for a change over large tables, so that the views which it compares need no scan afterwards.
  * One that fails or is given up has compared nothing, which leaves all views to {@link SpotChecks}.
  */
 final class SampleChecks {
@@ -68,8 +68,7 @@ final class SampleChecks {
     /** Empty until the check, which this begins, has ended. */
     Optional<Result> of(
             Journal journal, RunningMigration running, List<String> views, VersionReader reader, boolean isBuilt) {
-        if (!running.migration().needsFilling()
-                || !term.ledger().setAside().all().isEmpty()) {
+        if (!term.ledger().setAside().all().isEmpty()) {
             return Optional.of(Result.NOTHING);
         }
         Attempts attempts = byPlan.computeIfAbsent(PlanId.of(running), _ -> new Attempts());
@@ -94,8 +93,7 @@ final class SampleChecks {
         attempts.count++;
         attempts.startedAt = term.loop().now();
         Executor ownThread = work -> {
-            attempts.thread =
-                    Optional.of(Urgency.ELASTIC.daemons("sample-check-").newThread(work));
+            attempts.thread = Optional.of(Urgency.BULK.daemons("sample-check-").newThread(work));
             attempts.thread.get().start();
         };
         term.await(

@@ -161,7 +161,7 @@ record SpotCheckRun(
         var tasks = new ArrayList<Callable<SpotCheck.Outcome>>();
         views.forEach(view -> tasks.add(() -> outcomes.put(view.name(), comparison.apply(view))));
         try (ExecutorService threads =
-                Executors.newFixedThreadPool(VIEWS_AT_ONCE, Urgency.ELASTIC.daemons("spot-check-"))) {
+                Executors.newFixedThreadPool(VIEWS_AT_ONCE, Urgency.BULK.daemons("spot-check-"))) {
             return threads.invokeAll(tasks, time.toMillis(), TimeUnit.MILLISECONDS).stream()
                     .filter(task -> task.state() == Future.State.FAILED)
                     .map(Future::exceptionNow)

@@ -12,6 +12,7 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.VersionReader;
+import dev.shunt.rehearsal.SampleCheck;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.work.WorkFailure;
@@ -53,6 +54,7 @@ public final class SpotChecks {
     private final Set<PlanId> passed = new HashSet<>();
     private final Map<PlanId, Integer> attempts = new HashMap<>();
     private final Map<PlanId, String> differences = new HashMap<>();
+    private final Map<PlanId, List<String>> leftToASample = new HashMap<>();
     private final Map<PlanId, Duration> waitingSince = new HashMap<>();
 
     /** By migration, for as long as the history has it. */
@@ -103,6 +105,9 @@ public final class SpotChecks {
         passed.removeIf(plan -> journal.running(plan.migration()).isEmpty());
         attempts.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
         differences.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
+        leftToASample
+                .keySet()
+                .removeIf(plan -> journal.running(plan.migration()).isEmpty());
         waitingSince.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
         for (RunningMigration running : journal.running()) {
             PlanId plan = PlanId.of(running);
@@ -130,28 +135,57 @@ public final class SpotChecks {
                     continue;
                 }
             }
-            boolean afterFailover = serving && waitingSince.containsKey(plan);
-            boolean isBuilt = SpotCheckRun.canRead(term.ledger().latest(), journal, running);
-            samples.of(journal, running, views.get(), reader.orElseThrow(), isBuilt)
-                    .ifPresent(sample -> {
-                        if (sample.wrong().isPresent()) {
-                            differences.put(
-                                    plan, SpotCheckRun.inWords(sample.wrong().get()));
-                        } else if (isBuilt) {
-                            start(
-                                    plan,
-                                    new SpotCheckRun(
-                                            journal,
-                                            running,
-                                            views.get(),
-                                            sample.examples(),
-                                            planner,
-                                            reader.orElseThrow(),
-                                            afterFailover,
-                                            term.loop().wallMillis()));
-                        }
-                    });
+            if (leftToASample.containsKey(plan)) {
+                finishOnASample(journal, running, serving);
+            } else {
+                check(journal, running, views.get(), serving && waitingSince.containsKey(plan));
+            }
         }
+    }
+
+    private void check(Journal journal, RunningMigration running, List<String> views, boolean afterFailover) {
+        PlanId plan = PlanId.of(running);
+        boolean isBuilt = SpotCheckRun.canRead(term.ledger().latest(), journal, running);
+        Optional<SampleCheck.Result> besideTheBuild = running.migration().needsFilling()
+                ? samples.of(journal, running, views, reader.orElseThrow(), isBuilt)
+                : Optional.of(SampleCheck.Result.NOTHING);
+        besideTheBuild.ifPresent(sample -> {
+            if (sample.wrong().isPresent()) {
+                differences.put(plan, SpotCheckRun.inWords(sample.wrong().get()));
+            } else if (isBuilt) {
+                start(
+                        plan,
+                        new SpotCheckRun(
+                                journal,
+                                running,
+                                views,
+                                sample.examples(),
+                                planner,
+                                reader.orElseThrow(),
+                                afterFailover,
+                                term.loop().wallMillis()));
+            }
+        });
+    }
+
+    /** With no build to run beside, a sample is taken only of the views that real keys have left, as those are mostly quicker. */
+    private void finishOnASample(Journal journal, RunningMigration running, boolean serving) {
+        PlanId plan = PlanId.of(running);
+        List<String> views = leftToASample.get(plan);
+        Optional<SampleCheck.Result> result = serving
+                ? samples.of(journal, running, views, reader.orElseThrow(), true)
+                : Optional.of(SampleCheck.Result.NOTHING);
+        result.ifPresent(sample -> {
+            undecided.put(
+                    plan.migration(),
+                    views.stream()
+                            .filter(view -> !sample.examples().containsKey(view)
+                                    && !rehearsals.sought(running).contains(view))
+                            .toList());
+            sample.wrong()
+                    .ifPresentOrElse(
+                            wrong -> differences.put(plan, SpotCheckRun.inWords(wrong)), () -> passed.add(plan));
+        });
     }
 
     /** A scan can take as long as a build, and pins the files of a migration that has been cancelled. */
@@ -190,7 +224,14 @@ public final class SpotChecks {
                 result -> {
                     underWay.remove(plan);
                     undecided.put(plan.migration(), result.undecided());
-                    result.difference().ifPresentOrElse(why -> differences.put(plan, why), () -> passed.add(plan));
+                    if (result.difference().isPresent()) {
+                        differences.put(plan, result.difference().get());
+                    } else if (result.undecided().isEmpty()
+                            || run.running().migration().needsFilling()) {
+                        passed.add(plan);
+                    } else {
+                        leftToASample.put(plan, result.undecided());
+                    }
                 },
                 failure -> {
                     LOG.warn("could not compare the views of migration {} on real keys", plan.migration(), failure);
