@@ -171,6 +171,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Electing at once when the coordinator's process has ended](early-elections.md)
 - [When to acknowledge a write](lag-window.md)
 - [One write window, in measured work](write-window.md)
+- [Compress a write where it arrives, and once](compressing-once.md)
 - [Debezium's heartbeat reads the catalog](debezium-reads-the-catalog.md)
 
 ## Running a cluster

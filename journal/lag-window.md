@@ -1,5 +1,7 @@
 # When to acknowledge a write
 
+*[One write window](write-window.md) has since replaced `LagWindow` and `ReplayDebt`.*
+
 **Problem.** A write must show within 10 s of its acknowledgement. Shunt acknowledged each at its commit, and kept the lag down only by estimates of what rows cost. Those were
 wrong for a costly table, in a failover, and when other work took the cores. The clock counted only once 200,000 rows were waiting.
 

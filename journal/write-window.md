@@ -7,10 +7,13 @@ cost. Slow barriers made rows seem dear, so fewer were let in, which did not sho
 - **Workers measure.** `TaskTimes` counts the time in which any task of the epoch runs, and the part of that which was on a processor. An epoch's work is the processor time of its busiest node, or half its busy time if that is more.
   The window leaves room for cores that are four times slower, so a node that is merely crowded by a backfill uses up that room before it slows anybody. A replay has no backfill beside it.
 - **They also tell while an epoch runs,** with each probe. So rows that have become costly stop writers within a second, and a slow barrier never does. The clock cannot tell the two apart until the epoch has ended.
-- **`RowPrices`** turns that into seconds for a row of each table. Prices outlive swaps. Each recorded checkpoint carries them to all voters, and so to the next coordinator.
+- **`RowPrices`** turns that into seconds for a row of each table. Each recorded checkpoint carries the prices to all voters, and so to the next coordinator. They outlive a swap for traffic that goes on through it.
+  A table that rested starts again with 5,000 rows, or a load from before the views would vouch for the next one.
 - **`WindowFill`** has two limits on the same contents: a second of work for the next epoch, and 1.1 s for all that a failover would replay. Both are 1.7 times as large from a generation's end until the next has recorded a checkpoint.
-- **What stays outside the prices.** An untried transaction gets an epoch of its own, as before. And if nothing shows for 4 s, answers wait, whatever the cause. Time beyond 4 s in one epoch counts as work, as a slow link may be the cause.
-- **At feature level 5** all of an epoch's time counts as work. That is safe, and slows writers sooner than `f18330ba` did where barriers are slow.
+- **What stays outside the prices.** An untried transaction gets an epoch of its own, as before. And if nothing shows for 4.5 s, answers wait, whatever the cause. Time beyond 4 s in one epoch counts as work, as a slow link may be the cause.
+- **At feature level 5** the work is guessed: an epoch's time, less 50 ms for each of up to ten nodes. It raises a price only if two epochs in a row are over a second.
+- **A `DELETE` counts from the opened checkpoint** and the log's later writes, so in a failover it waits for the shards to open and not for their replay. Every transaction of the benchmark has one.
+  It still waits for the replay if a load is among those writes.
 
 ## Options
 | Option | |
@@ -23,3 +26,70 @@ cost. Slow barriers made rows seem dear, so fewer were let in, which did not sho
 | A replay of 1.2 s, as before | 10.1 s in `FailoverAtFullRateTest`. The old control passed because its price could not fall below 10 ms there, where rows cost 9 |
 | 1.8 times that in a recovery | The writes that it let in took 10.25 s |
 | The replay ends at the log's end when the generation starts | Writes from before the fault then waited for those that the recovery had let in: 12.3 s. It now ends where the log was when the last generation ended |
+| All of an epoch's time counts as work at level 5 | Safe, but twelve simulated machines gave writers 1% of their rate |
+| Workers report to a coordinator of their own release, even at level 5 | It would be exact in a held upgrade, but sends what that level may not have. Not built |
+| An epoch is stalled from 4 s | Seed 2 of twelve machines had 92% in its worst 10 s, and 97% with 4.5 s |
+| Each generation starts with an empty epoch, for `DELETE`s to read | It would add one round of barriers to every failover. Not built |
+
+## What it gained
+**In the simulation,** one run for each row, before followers scanned pieces of backfills or just after. Rate, lowest in 10 s, and worst lag.
+
+| | `f18330ba` | The window |
+|---|---|---|
+| 16 nodes, as in `FortyMachinesTest` | 79%, 4%, 5.3 s | 100%, 99.9%, 5.5 s |
+| 12 nodes, seed 2 | 92%, 30%, 5.5 s | 100%, 97%, 6.2 s |
+| 12 nodes, seed 3 | 17%, 2%, 6.5 s | 100%, 89%, 7.2 s |
+| 12 nodes at level 5, seeds 1 and 2 | 96%, 11%; 92%, 30% | 93%, 52%; 88%, 29% |
+
+**The lag misses its 5 s.** A write waits for the running epoch and for its own, and in the worst pair those took 2.99 and 2.54 s, of which the rows were 0.55. Holding writers could not mend that, and only pipelined epochs or quicker barriers would.
+Seed 3's worst 10 s probably come from a handover whose first epoch took 4.3 s.
+
+**On a machine of 32 cores,** `parcels` with 20M rows and 60,000 changes a second on five nodes, three runs of each in turn. The candidate has the window, [compression on arrival](compressing-once.md), the `DELETE`'s count and some timers.
+The host was busy in some runs, which its column shows.
+
+| | Host's wait, s | Acknowledgement p99 in changes, ms | Lowest in 10 s | Lag p99, ms | All changes, s |
+|---|--:|--:|--:|--:|--:|
+| `454d0409` | 243, 9, 150 | 574, 272, 369 | 56,063, 57,938, 57,413 | 2,042, 1,413, 1,792 | 27.0, 19.9, 24.3 |
+| Candidate | 66, 102, 7 | 234, 190, 233 | 58,500, 58,238, 58,163 | 1,632, 1,389, 1,306 | 21.9, 19.8, 18.5 |
+
+The two quiet runs are the fair pair: 272 against 233 ms, and 19.9 against 18.5 s.
+
+**The p99 misses its 80 ms, and our guess at the cause was wrong.** We had put it down to the lag window's reset. The timers showed that no write waited for the new window, or had its answer withheld, in any change. What they did show, in a run's 20 s of changes:
+
+| | Times | Sum, s | Longest, ms |
+|---|--:|--:|--:|
+| Young collections of over 15 ms, on the five nodes | 113-122 | 3.8-4.7 | 79-94 |
+| Applying the release of a retained version, on all voters | 9-10 | 0.7 | 126-152 |
+| Applying a migration's beginning, on all voters | 60 | 0.8-0.9 | 50-80 |
+| Encoding that on the coordinator's thread | | 0.1 | |
+
+So some node is paused for a sixth of the time, and a transaction with a `DELETE` needs every node. The next things to try are a pause goal during backfills, less garbage in them, and pruning a version before its release is logged. None was tried.
+
+**In failovers,** on three nodes with a core each, beside other work. One run each, which also has the earlier elections and the warm return.
+
+| Longest gap in acknowledgements, s | Before | Now |
+|---|--:|--:|
+| The coordinator dies, at 70% of the most that the nodes hold | 3.6-8.9 | 1.0 |
+| A worker dies, at about 5,000 changes a second with `DELETE`s | 1.1-2.9, at 70% | 0.4, 0.4 |
+| It returns, at that rate | 2.6-6.9, at 70% | 0.2, four times |
+
+The second run checked the count of some 8,000 `DELETE`s against its own record, through four kills, and all were right. Two runs had a split vote, and a gap of 5.8 and 6.3 s; that has been mended since.
+A worker's return at 70% still gave gaps of 2.6 and 3.2 s. The like came every few seconds outside the handover too, with idle shards, so we put them down to the client.
+
+## Lines and constants
+| | Before | After |
+|---|--:|--:|
+| The controls: `Pace`, `LagWindow`, `ReplayDebt`, `FixedCost` and `PartSize`, and what replaces them | 594 lines, 26 constants | 944, 29 |
+| `EpochDriver` and `WriteIntake`, with their decisions | 1,174, 13 | 1,336, 12 |
+| Measuring, on the workers | | 120, 1 |
+
+So the code grew. What is gone is that four controls learnt the same figure from the clock, and that `PartSize` sent probes to find the barriers.
+
+## Tests that changed
+- `WindowUnderTrafficTest` has `PaceTest`'s cases and limits, and counts all uncomputed writes as that did. Three cases are stricter, as nobody may be held back. One that asked for a stall's writes in two epochs now asks for one.
+  `PaceTest` left the replay's limit out. The cases of costly rows now also run with it, where an epoch's least length is 0.4 s and not 0.7, and at level 5. At level 5 the cases of slow barriers are weaker: one, with ten nodes, may lose 35%.
+- In the simulation a test now says which of its charges is work. The amounts and limits are the same.
+
+## Open
+- At level 5, a cluster of few nodes whose every epoch takes over a second slows writers more than `f18330ba` did: to 22% in `WindowUnderTrafficTest`'s rig with one node. It ends with the upgrade.
+- Work that is skewed differently at each level is longer than any one node's, and passes for barriers up to 4 s.
