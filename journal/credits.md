@@ -15,7 +15,8 @@ Steps under way ran on for up to 0.15 s, so the loss was a little less.
 | Under 0.8 s, as nearly all are on one quiet machine | 0 |
 
 Where a node is bound by its cores, little of that was lost, as the epoch used them. It was lost on the nodes that waited, which are those that now [borrow pieces](pieces-on-any-replica.md).
-**The gain in time to live has not been measured.** The simulation cannot show it: it delays an epoch's order, so a node never sees a long epoch, and a change took 25.5 s with and without the gate.
+**No gain in time to live has been shown.** In `FortyMachines` a change took 25.5 s with the gate and without, also when the gate was timed from the sending of each order. Why it cost nothing there was not traced.
+No run on quiet real machines was made.
 
 **Grants** cost an unpaced migration nothing, as none were sent. A paced one got none during an epoch, and the next grant but one replaced what it had earned meanwhile. So it fell
 below its admitted pace by up to the epochs' share of the time. That is from reading the code.
@@ -44,7 +45,7 @@ Change 11 on three nodes of one core, at 70% of the rate that each cluster had j
 | The same, and a client without its garbage collector | 31,700 | 86% | 43% | 5.1 | 36 | 54 |
 
 **On a full node, writers' gain is the change's loss.** In the second row the coordinator's core had no idle time, and planning had to live on the floor. It now keeps its priority until epochs are late; what that gains
-by itself is not known. The last row misses the aim in the build's last seconds, when epochs keep both versions and exceed the cluster's capacity by themselves. No credit can mend that: admission should have counted it.
+by itself is not known. The last row misses the aim in the build's last seconds, when epochs keep both versions. They then took in 17,000 to 23,000 writes a second, with backfills at their floor. Admission does not count that time.
 
 ## Lines and constants
 | | Before | After |

@@ -14,7 +14,7 @@ too, and only to a longer log or, among equals, a lower number. So exactly one h
 last release refuses such a pre-vote, and the timeout decides as before; no message is new. The new coordinator also skips its 0.2 s of grace for a node that it finds is not running.
 
 **A wrong guess:** that the order of claims was enough. A follower that has stood has no leader, and grants any pre-vote. In an independent test (model-run) the second follower asked in that moment,
-both stood, and the split vote cost 4.5 s. So one that has supported another now does not stand early itself.
+both stood, and the split vote cost 4.5 s. So one that has supported another now does not stand early itself. Most of those seconds were a wait for the dead node's vote, which now gets 0.2 s.
 
 One run of each, on a machine with about as much other work as it has cores. The offered rate was 31,200 and 26,200 changes a second.
 

@@ -87,10 +87,12 @@ final class VoteRequests {
         try {
             CompletableFuture<byte[]> vote = call(own.voter(), own);
             flushOwnVote(own.term());
-            // A leader's chosen successor holds no pre-vote.
+            // A leader's chosen successor holds no pre-vote, and an early candidate asks the dead for none.
             CompletableFuture<byte[]> preVote = preVotes.remove(own.voter());
             if (preVote != null) {
                 var _ = await(vote.applyToEither(preVote, reply -> reply).orTimeout(STRAGGLER_MILLIS, MILLISECONDS));
+            } else if (host.transport().isRefusedBy(own.voter())) {
+                return await(vote.copy().orTimeout(STRAGGLER_MILLIS, MILLISECONDS));
             }
             return await(vote);
         } finally {
