@@ -12,10 +12,10 @@ Nothing was changed for either. These are the figures by which that was decided,
 | Again, with the same columns | 2 | A cache by the trace's runs and the side, if those scans have one snapshot |
 | Again, with other columns or filters | 5 | Columns that are loaded one by one. In a later stage, also an overlay for the runs that epochs have added, and memory that outlives a scan |
 
-At 12M rows loading is 5.7% of the backfills' processor time. So the simple cache would save under 1% here, and 3% at the share that the forty machines had. Both together would save at most 2.5% and 10%.
+At 12M rows loading is 5.7% of the backfills' processor time. On one node of [the next forty machines](forty-machines-with-one-window.md), during the changes, it was 12%, and no longer a quarter. So there the simple cache would save
+about 1.5%, and both together at most 5%. Probes of stored runs, at 13 to 17%, are now the larger part of a lookup.
 
-**Not explained:** why the share was four times as large there. Three things have changed since: a copy is loaded only if 12 of its rows, and not 32, pay for a probe; patches scan fewer facts; and leaders no longer move
-onto cold files. Profile the forty machines again before building this.
+Why the share fell was not traced. A copy is now loaded only if 12 of its rows, and not 32, pay for a probe; patches scan fewer facts; and leaders no longer move onto cold files.
 
 ## The shuffle and the sort
 `mobile-usage`, 3M rows on 40 shards, with stacked windows. Shares of the backfills' processor time:

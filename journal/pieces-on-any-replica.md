@@ -17,7 +17,7 @@ it has not chosen, from runs that a checkpoint wrote. So no operator changed. `L
 Nothing is sent before the first checkpoint after a backfill's start, or while the leader has less than about a second left.
 
 ## Figures
-All are in simulation, where a task keeps a core busy for the rows that it has read, by its machine's speed. No real machines of unequal speed have run this yet.
+These are in simulation, where a task keeps a core busy for the rows that it has read, by its machine's speed.
 
 `BorrowedPiecesTest`: four nodes, one at a fifth of the speed. One change, in seconds.
 
@@ -44,6 +44,18 @@ With the two changes below and the leader's real pace, a change takes 25.5 s in 
 
 The promise check's `borrowers` kills, pauses and cuts off real followers during a loan. With seed 6 all six faults met one, and every promise held. With seed 5, before the second wrong guess below was mended,
 three found no loan, and the rest held.
+
+## On forty machines
+[One run](forty-machines-with-one-window.md) had loans among many other changes, and none ran beside it without, so it shows no gain by itself. It had 2 generations, where the last had 48, and no wrong answer.
+
+- On one profiled node, 13% of the backfills' time went to borrowed pieces.
+- Five machines lost 40-49% of their time. In each stage the busiest node was still busy 1.5 to 3 times as long as the mean: mostly one of those, or the one with the hottest key.
+- The changes' backfills took 10,000 core-seconds, which is 63 s of all cores. They were waited for for 211 s.
+
+So stages do still wait for slow machines. Most last 5 to 12 s, of which help can shorten only the end, and sorts cannot move. Two changes came after that run, and have been tried only in tests.
+A follower that was slow with its own pieces now borrows little. And a difference that its leader has not begun can be lent; before, it counted as no work, though it is the best to lend, as no copy is loaded twice.
+
+With four processes on crowded cores, one of them with a third of the threads, followers read 17M rows of `parcels` at 12M, and the backfills took 18% more processor time than without loans. The times to live were noise.
 
 ## What else the cores waited for
 - **The first checkpoint.** Each migration's scans paused after 0.75 s until a checkpoint had their first range: 4 to 6 s on all nodes, in those runs. That is for [failovers within seconds of each other](bugs/close-failovers-kept-nothing.md),

@@ -56,7 +56,7 @@ final class ScanPieces {
         if (start.position() != null) {
             pieces.add(new ScanPiece(
                     resumes ? PositionRange.ALL.from(start.position()) : PositionRange.ALL, Long.MAX_VALUE));
-            rowsToLend = plan.isWhole() ? rowsOfLargestPart(snapshot) : 0;
+            rowsToLend = rowsOfLargestPart(snapshot);
         }
     }
 
@@ -163,7 +163,7 @@ final class ScanPieces {
         return isDealt;
     }
 
-    /** About how many are left that a follower could read. Of a difference that is not known before its first piece. */
+    /** About how many are left that a follower could read. Until it is first cut, a difference is taken to need all rows. */
     long rowsToLend() {
         return rowsToLend;
     }
