@@ -26,9 +26,9 @@ All figures are from `BackfillBenchmark`'s last round, on a machine that was bus
 | 5 | Demand, referrers and copies are forked for a widened index (`LiveKeys`) | `rivers` 01 | 11.5M to 6.6M | 7.5M to 3.8M | 5.2 to 3.2 |
 
 The counts of 2a and 2b had the search's own rows twice, about 2.5M. That was mended before 3, so that much of 3's gain in rows is none.
-Steps 3, 4 and 5 need feature level 6. Stores beside the facts are also probed, and not merged, where the facts' own filter leaves under a twelfth; that was not timed.
+Steps 3, 4 and 5 need feature level 6. Stores beside the facts are also probed, and not merged, where the facts' own filter leaves under a twelfth, which took change 05 to 5.4M rows.
 
-**The floor.** Cancelling the same orders by `UPDATE` would read about 2.2M rows, the orders included, as scaled from 40M. Change 05 still reads 6M. It scans the orders five times, as five sets of
+**The floor.** Cancelling the same orders by `UPDATE` would read about 2.2M rows, the orders included, as scaled from 40M. Change 05 still reads 5.4M. It scans the orders five times, as five sets of
 stores start from them in different stages, and derives its 28,000 parcels four times where an update does so twice. A probe costs 0.45 µs and a loaded row 0.05, so at 3% following keys is only twice as cheap as a scan. The gain grows as the share falls.
 
 ## The designs for a patch
@@ -52,6 +52,7 @@ a copy that replaces its family takes their place.
 - That following referrers would by itself give most of the gain. The few facts still loaded every copy, as a probe was thought to cost 32 rows.
 - That giving up a lookup costs nothing. Eight keys of a small dimension led to thousands of facts, and a plain scan read twice as many rows. It now starts with one key.
 - That `parcels` was typical. A random snowflake gained nothing at first: a lookup by an `INT` came back from its copy with a wider key, and was taken for another lookup. So each edit differed in all its nested joins.
+- That exclusions were only a smaller copy. They hold a condition with its types, so widening its column built a copy after all. Tests of bare values are now matched whatever their width; those of formulas still are not.
 - A random test then found totals of the old definition after a swap, also at the commit before this work. It had read the next version from the transition's layout, without the epoch between. That was the test's fault.
 
 ## Left open

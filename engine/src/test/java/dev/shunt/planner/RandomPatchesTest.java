@@ -213,6 +213,26 @@ class RandomPatchesTest {
         }
     }
 
+    @Test
+    void exclusionsOutlastAWiderTypeOfTheirColumn() throws SQLException {
+        List<Integer> views = List.of(0, 3);
+        try (Connection postgres = Postgres.shared().freshDatabase();
+                PlannerRig rig = start(postgres, views, 400)) {
+            ofOrders.add("o.d < 90");
+            migrate(rig, views);
+            SourceFile narrow = graph(views).getFirst();
+
+            Plan plan = rig.begin(
+                    List.of(new SourceFile(narrow.path(), narrow.text().replace("d INT)", "d BIGINT)"))),
+                    PlannerRig.USUAL);
+
+            assertThat(plan.transition().fills()).isEmpty();
+            rig.swap(plan);
+            rig.mirror("ALTER TABLE orders ALTER d TYPE BIGINT; UPDATE orders SET d = d + 4294967296 WHERE id % 3 = 0");
+            rig.verify("with values that the old type could not hold");
+        }
+    }
+
     private void migrate(PlannerRig rig, List<Integer> views) throws SQLException {
         Plan plan = rig.begin(graph(views), PlannerRig.USUAL);
         rig.fill();

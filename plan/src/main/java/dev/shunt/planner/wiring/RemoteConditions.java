@@ -5,6 +5,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.wiring.Exclusions.Condition;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -94,6 +95,23 @@ public final class RemoteConditions {
         return more;
     }
 
+    /** A test of a bare value is the same once its column has been widened. A formula may not be, so it stays as it is. */
+    private static Expression withWidestTypes(Expression test) {
+        Type type = test.type();
+        if (type.kind() == Type.Kind.CHAR) {
+            return test;
+        }
+        return switch (test) {
+            case Expression.Call call
+            when type.equals(Type.BOOLEAN) ->
+                new Expression.Call(
+                        call.function(), Expressions.each(call.arguments(), RemoteConditions::withWidestTypes), type);
+            case Expression.Constant constant ->
+                new Expression.Constant(constant.value(), Type.of(type.kind().family()));
+            default -> ForeignKey.withWidestType(test);
+        };
+    }
+
     private final class Rewriting {
         private final LookupTree tree = new LookupTree(edge.input().root().orElseThrow(), lookups);
         private final List<Candidate> candidates;
@@ -112,9 +130,12 @@ public final class RemoteConditions {
                 List<Expression> passes = candidate.condition.on(candidate.side);
                 List<Expression> fails = List.of(Truth.fails(Expressions.and(passes)));
                 for (List<Expression> test : List.of(passes, fails)) {
-                    if (found.contains(candidate.top) && rest.containsAll(test)) {
+                    List<Expression> sought = Expressions.each(test, RemoteConditions::withWidestTypes);
+                    if (found.contains(candidate.top)
+                            && Expressions.each(rest, RemoteConditions::withWidestTypes)
+                                    .containsAll(sought)) {
                         sideOf(candidate).ifPresent(side -> {
-                            rest.removeAll(test);
+                            rest.removeIf(conjunct -> sought.contains(withWidestTypes(conjunct)));
                             replacements.add(test.equals(fails) ? Port.presence(side) : Exclusions.hasNoRow(side));
                         });
                     }
