@@ -110,7 +110,10 @@ final class Planning {
     Plan plan(List<SourceFile> sources, LiveState state) {
         var reach = new Reach(live, state.labels(), base.tables(), views);
         Set<String> neighbours = designsAll ? reach.all() : reach.neighbours();
-        if (!designsAll && !reach.dropsAny() && 2 * reach.changed().size() < neighbours.size()) {
+        if (!designsAll
+                && !reach.dropsAny()
+                && 2 * reach.changed().size() < neighbours.size()
+                && !reach.needsNewGroups()) {
             Designed few = design(state, reach, reach.changed());
             if (reach.mayBeContained(few.blueprint.designs())) {
                 int firstFreeNumber = nextNumber;

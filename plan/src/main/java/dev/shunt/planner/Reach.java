@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.layout.Design;
 import dev.shunt.planner.layout.GroupDesign;
@@ -83,6 +84,15 @@ final class Reach {
     boolean mayBeContained(List<Design> designs) {
         Set<Identity> stored = labels.values().stream().map(Label::id).collect(Collectors.toSet());
         return designs.stream().allMatch(design -> !(design instanceof GroupDesign) || stored.contains(design.id()));
+    }
+
+    /** True only if that is plain from the changed views' normal forms, which spares designing them to find out. */
+    boolean needsNewGroups() {
+        Set<Identity> stored = labels.values().stream().map(Label::id).collect(Collectors.toSet());
+        return views.stream()
+                .filter(view -> changed.contains(view.name()))
+                .anyMatch(view -> view.block().rows().soleAtom().orElse(null) instanceof Atom.Group group
+                        && !stored.contains(group.id()));
     }
 
     boolean dropsAny() {

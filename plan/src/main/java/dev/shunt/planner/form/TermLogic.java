@@ -10,8 +10,10 @@ import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
+import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 
 /** Puts questions about terms to {@code expression.logic}, which knows only numbered columns. */
 public final class TermLogic {
@@ -133,12 +135,24 @@ public final class TermLogic {
                     .toList();
             boolean mayBeTrivial = conjunct instanceof Term.Call call
                     && (call.function() == Function.OR || call.function() == Function.NOT);
-            if ((mayBeTrivial || !related.isEmpty())
-                    && related.size() <= MOST_PREMISES
-                    && implies(Terms.and(related), conjunct)) {
+            if ((mayBeTrivial || !related.isEmpty()) && related.size() <= MOST_PREMISES && follows(conjunct, related)) {
                 kept.remove(conjunct);
             }
         }
         return List.copyOf(kept);
+    }
+
+    /** Each part of a join that a layout tries has many of the whole's conjuncts, and asks the same of them. */
+    private static boolean follows(Term conjunct, List<Term> premises) {
+        if (!(conjunct instanceof Term.Call call)) {
+            return implies(Terms.and(premises), conjunct);
+        }
+        Map<Identity, Boolean> known = call.followsFrom;
+        if (known == null) {
+            known = new ConcurrentHashMap<>(2);
+            call.followsFrom = known;
+        }
+        return known.computeIfAbsent(
+                Identity.of(Function.AND).andInOrder(premises), _ -> implies(Terms.and(premises), conjunct));
     }
 }

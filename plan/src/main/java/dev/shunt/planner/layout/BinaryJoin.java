@@ -67,7 +67,7 @@ final class BinaryJoin {
     /** For each side. Null until it is asked for, as it takes proofs. */
     private final Rows[] indexedRows = new Rows[2];
 
-    BinaryJoin(JoinKind kind, Operand left, Operand right, Conjuncts conjuncts, KeyOrders keyOrders) {
+    BinaryJoin(JoinKind kind, Operand left, Operand right, Conjuncts conjuncts, LayoutContext context) {
         this.kind = kind;
         this.left = left;
         this.right = right;
@@ -78,16 +78,16 @@ final class BinaryJoin {
         conjuncts.condition.forEach(
                 conjunct -> equality(conjunct).ifPresentOrElse(equalities::add, () -> others.add(conjunct)));
         equalities.sort(Comparator.comparing(Equality::left, GroupKey.USUAL_ORDER.thenComparing(Term.ORDER)));
-        Optional<Key> leftKey = ownKey(keyOrders, Port.LEFT);
-        Optional<Key> rightKey = ownKey(keyOrders, Port.RIGHT);
+        Optional<Key> leftKey = ownKey(context, Port.LEFT);
+        Optional<Key> rightKey = ownKey(context, Port.RIGHT);
         var whole = new Key(
-                keyOrders.liveOrders().arranged(equalities, left.rows(), Equality::left, right.rows(), Equality::right),
+                context.liveOrders().arranged(equalities, left.rows(), Equality::left, right.rows(), Equality::right),
                 equalities.size());
         Key plain = leftKey.or(() -> rightKey).orElse(whole);
         List<Boolean> suits = List.of(leftKey.equals(Optional.of(plain)), rightKey.equals(Optional.of(plain)));
         this.spans = JoinSpans.of(others, left, right)
                 .filter(_ -> !hasOneRowForAKey(Port.LEFT) && !hasOneRowForAKey(Port.RIGHT))
-                .filter(_ -> keyOrders.maySeek(new LiveJoin(
+                .filter(_ -> context.maySeek(new LiveJoin(
                         likeness(Port.LEFT, plain, Optional.empty(), suits),
                         likeness(Port.RIGHT, plain, Optional.empty(), suits))));
         this.key = spans.isPresent() ? whole : plain;
@@ -169,12 +169,19 @@ final class BinaryJoin {
     }
 
     private Likeness likeness(int side, Key by, Optional<JoinSpans> then, List<Boolean> isOwnKey) {
-        Rows rows = operand(side).rows();
         return isOwnKey.get(side)
-                ? Likeness.of(rows.soleAtom().orElseThrow().id())
-                : new IndexRequest(rows, innerIds.get(side), termsOf(side, by, then), by.partitionWidth, List.of())
-                        .indexed()
-                        .likeness();
+                ? Likeness.of(operand(side).rows().soleAtom().orElseThrow().id())
+                : unfiltered(side, by, then).likeness();
+    }
+
+    /** What the index of a side would hold, but for its conditions, which take proofs. Empty if the side needs no index. */
+    Optional<IndexedRows> indexedAtMost(int side) {
+        return asStored.get(side) ? Optional.empty() : Optional.of(unfiltered(side, key, spans));
+    }
+
+    private IndexedRows unfiltered(int side, Key by, Optional<JoinSpans> then) {
+        return new IndexedRows(
+                innerIds.get(side), IndexRequest.keyId(termsOf(side, by, then), by.partitionWidth), List.of());
     }
 
     /** {@code indexes} has, for each side that needs one, an index that covers its {@link #request}. */
@@ -258,7 +265,7 @@ final class BinaryJoin {
     }
 
     /** The key on which the side's own store could be joined, without pairing many rows only to reject them. */
-    private Optional<Key> ownKey(KeyOrders keyOrders, int side) {
+    private Optional<Key> ownKey(LayoutContext context, int side) {
         Operand operand = operand(side);
         if (operand.rows().instances().size() != 1) {
             return Optional.empty();
@@ -268,7 +275,7 @@ final class BinaryJoin {
             return prefix(instance.key().orElseThrow(), table.primaryKey().size(), side);
         }
         if (instance.atom() instanceof Atom.Group group) {
-            GroupKey stored = keyOrders.keyOf(group);
+            GroupKey stored = context.keyOf(group);
             List<Term.Leaf> leaves = stored.terms().stream()
                     .map(term -> instance.leaf(new Attribute.Passed(term)))
                     .toList();

@@ -41,7 +41,7 @@ import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** Collects the stores that views need, each once. Edges name base tables by their ids and designs by placeholders. */
-public final class Blueprint implements KeyOrders {
+public final class Blueprint implements LayoutContext {
     private static final int MOST_ATTEMPTS_TO_SHARE = 3;
 
     private final Precedent precedent;
@@ -69,7 +69,7 @@ public final class Blueprint implements KeyOrders {
     private LiveOrders liveOrders;
 
     public Blueprint(Precedent precedent, Map<String, ViewChange> changes, LookupPolicy policy) {
-        this(precedent, policy, changes, Hindsight.NONE, 1, new HashMap<>(), new HashMap<>());
+        this(precedent, policy, changes, Hindsight.NONE, 1, new HashMap<>(), new HashMap<>(), new HashMap<>());
     }
 
     private Blueprint(
@@ -79,10 +79,11 @@ public final class Blueprint implements KeyOrders {
             Hindsight hindsight,
             int attempt,
             Map<Identity, JoinOrder> orders,
-            Map<Identity, GroupKey> groupKeys) {
+            Map<Identity, GroupKey> groupKeys,
+            Map<Identity, Optional<Snowflake>> found) {
         this.groupKeys = groupKeys;
         this.policy = policy;
-        this.snowflakes = new SnowflakeSearch(this, policy, precedent, this::currentView);
+        this.snowflakes = new SnowflakeSearch(this, policy, precedent, this::currentView, found);
         this.orders = orders;
         this.changes = changes;
         this.precedent = precedent;
@@ -117,7 +118,7 @@ public final class Blueprint implements KeyOrders {
     }
 
     private Blueprint with(Hindsight learnt) {
-        return new Blueprint(precedent, policy, changes, learnt, attempt + 1, orders, groupKeys);
+        return new Blueprint(precedent, policy, changes, learnt, attempt + 1, orders, groupKeys, snowflakes.found());
     }
 
     public List<Design> designs() {
@@ -337,6 +338,11 @@ public final class Blueprint implements KeyOrders {
             liveOrders = new LiveOrders(precedent, currentView, tracer, this::ownerOf);
         }
         return liveOrders;
+    }
+
+    @Override
+    public Set<StoreId> tablesBeneath(Atom atom) {
+        return tracer.tablesBeneath(atom);
     }
 
     private String ownerOf(Atom atom) {

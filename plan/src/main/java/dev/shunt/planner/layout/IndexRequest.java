@@ -39,6 +39,10 @@ record IndexRequest(Rows rows, Identity innerId, List<Term> key, int partitionWi
     }
 
     private Identity keyId() {
+        return keyId(key, partitionWidth);
+    }
+
+    static Identity keyId(List<Term> key, int partitionWidth) {
         return Identity.of("index").andInOrder(key).and(partitionWidth);
     }
 }

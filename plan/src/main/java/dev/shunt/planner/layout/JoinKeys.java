@@ -4,6 +4,7 @@ import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -11,11 +12,25 @@ import java.util.stream.Collectors;
 
 /** By which terms the parts of some rows are joined. The first leaf of a class stands for all of it. */
 final class JoinKeys {
+    /** One way round. */
+    private record Equality(Term own, List<Term.Leaf> ownLeaves, List<Term.Leaf> otherLeaves) {}
+
     private final Rows rows;
+    private final List<Equality> equalities = new ArrayList<>();
     private Set<Set<Term>> compositeKeys;
 
     JoinKeys(Rows rows) {
         this.rows = rows;
+        for (Term condition : rows.conditions()) {
+            if (condition instanceof Term.Call call
+                    && Terms.isEquality(call)
+                    && call.arguments().stream().noneMatch(Term.Literal.class::isInstance)) {
+                List<Term.Leaf> first = List.copyOf(Terms.leaves(call.argument(0)));
+                List<Term.Leaf> second = List.copyOf(Terms.leaves(call.argument(1)));
+                equalities.add(new Equality(call.argument(0), first, second));
+                equalities.add(new Equality(call.argument(1), second, first));
+            }
+        }
     }
 
     /** The side's terms that equal a term of the other. */
@@ -26,13 +41,9 @@ final class JoinKeys {
                 key.add(members.getFirst());
             }
         }
-        for (Term condition : rows.conditions()) {
-            if (condition instanceof Term.Call call && Terms.isEquality(call)) {
-                for (int own = 0; own < 2; own++) {
-                    if (computes(side, call.argument(own)) && computes(other, call.argument(1 - own))) {
-                        key.add(call.argument(own));
-                    }
-                }
+        for (Equality equality : equalities) {
+            if (supplies(side, equality.ownLeaves) && supplies(other, equality.otherLeaves)) {
+                key.add(equality.own);
             }
         }
         return key;
@@ -56,11 +67,21 @@ final class JoinKeys {
     }
 
     boolean supplies(Set<Instance> instances, List<Term.Leaf> leaves) {
-        return leaves.stream().allMatch(leaf -> holdsOneOf(instances, rows.classOf(leaf)));
+        for (Term.Leaf leaf : leaves) {
+            if (!instances.contains(leaf.instance()) && !holdsOneOf(instances, rows.classOf(leaf))) {
+                return false;
+            }
+        }
+        return true;
     }
 
     static boolean holdsOneOf(Set<Instance> instances, List<Term.Leaf> leaves) {
-        return leaves.stream().anyMatch(leaf -> instances.contains(leaf.instance()));
+        for (Term.Leaf leaf : leaves) {
+            if (instances.contains(leaf.instance())) {
+                return true;
+            }
+        }
+        return false;
     }
 
     private Set<Set<Term>> compositeKeys() {
@@ -89,9 +110,5 @@ final class JoinKeys {
 
     private Term firstOfClass(Term.Leaf leaf) {
         return rows.classOf(leaf).getFirst();
-    }
-
-    private boolean computes(Set<Instance> instances, Term term) {
-        return !(term instanceof Term.Literal) && supplies(instances, List.copyOf(Terms.leaves(term)));
     }
 }

@@ -92,7 +92,7 @@ final class JoinLayout {
 
     /** One whose rows also suit, as those that are requested do. */
     IndexDesign index(IndexRequest request, Predicate<Rows> suits) {
-        IndexDesign index = switch (search().index(request)) {
+        IndexDesign index = switch (search().chooseIndex(request)) {
             case IndexChoice.Shared(double _, IndexDesign found) when suits.test(found.rows()) -> found;
             case IndexChoice.Own(double _, Rows rows) when suits.test(rows) -> create(request.of(rows));
             case IndexChoice _ ->

@@ -4,7 +4,6 @@ import dev.shunt.algebra.JoinKind;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Dependencies;
-import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.PlanningLimit;
 import dev.shunt.planner.form.Rows;
@@ -69,13 +68,12 @@ final class JoinOrder {
 
     private final Rows rows;
     private final JoinKeys keys;
-    private final KeyOrders keyOrders;
+    private final LayoutContext context;
     private final List<Instance> inner;
     private final List<Instance> attachments;
     /** For each instance, those of which one of its rows meets at most one row. */
     private final Map<Instance, Set<Instance>> reaches = new HashMap<>();
 
-    private final Map<Identity, Set<Atom>> tables = new HashMap<>();
     private final Map<List<Set<Instance>>, Split> lastJoins = new HashMap<>();
 
     private final Map<Instance, Split> endings = new HashMap<>();
@@ -83,10 +81,10 @@ final class JoinOrder {
     private final Map<Set<Instance>, Split> innerSplits = new HashMap<>();
     private List<Ending> otherEndings;
 
-    JoinOrder(Rows rows, KeyOrders keyOrders) {
+    JoinOrder(Rows rows, LayoutContext context) {
         this.rows = rows;
         this.keys = new JoinKeys(rows);
-        this.keyOrders = keyOrders;
+        this.context = context;
         this.inner =
                 rows.instances().stream().filter(each -> !each.isAttachment()).toList();
         this.attachments =
@@ -141,7 +139,7 @@ final class JoinOrder {
             Atom.Attachment attachment = attachment(last);
             Operand right = Operand.within(attachment.right(), Attribute.Passed.Side.RIGHT, last);
             var conjuncts = new BinaryJoin.Conjuncts(List.of(), attachment.condition(), conditionsBeyond(left));
-            return new Split(new BinaryJoin(attachment.kind(), left, right, conjuncts, keyOrders), 1, LOOKED_UP_SHARE);
+            return new Split(new BinaryJoin(attachment.kind(), left, right, conjuncts, context), 1, LOOKED_UP_SHARE);
         });
     }
 
@@ -281,7 +279,7 @@ final class JoinOrder {
                             .toList(),
                     List.of());
             return new Split(
-                    new BinaryJoin(JoinKind.INNER, left, right, conjuncts, keyOrders), share(first), share(second));
+                    new BinaryJoin(JoinKind.INNER, left, right, conjuncts, context), share(first), share(second));
         });
     }
 
@@ -388,22 +386,8 @@ final class JoinOrder {
     /** The more tables a side is made of, the likelier a write or an edit is to change it, so the later it comes. */
     private int tablesBeneath(Step step) {
         return Stream.concat(step.left.stream(), step.right.stream())
-                .mapToInt(instance -> tables(instance.atom()).size())
+                .mapToInt(instance -> context.tablesBeneath(instance.atom()).size())
                 .sum();
-    }
-
-    private Set<Atom> tables(Atom atom) {
-        Set<Atom> found = tables.get(atom.id());
-        if (found == null) {
-            found = atom instanceof Atom.Table
-                    ? Set.of(atom)
-                    : inputsOf(atom).stream()
-                            .flatMap(input -> input.instances().stream())
-                            .flatMap(instance -> tables(instance.atom()).stream())
-                            .collect(Collectors.toSet());
-            tables.put(atom.id(), found);
-        }
-        return found;
     }
 
     static List<Rows> inputsOf(Atom atom) {

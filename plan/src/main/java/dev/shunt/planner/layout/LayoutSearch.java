@@ -81,20 +81,24 @@ final class LayoutSearch {
      * be, as it was when the view was first laid out, or else it keeps the live order.
      */
     JoinChoice join(Rows rows, List<Term> columns) {
-        JoinChoice best = cheapest(rows, columns);
-        if (live.costOfDeparting(best.split().join()) == 0) {
-            return best;
-        }
-        Optional<Split> asLive = liveOrders.lastJoinOf(orders.apply(rows));
-        if (asLive.filter(split -> live.costOfDeparting(split.join()) == 0).isPresent()) {
-            // The search has weighed it.
-            return best;
-        }
-        return shared.joinsCovering(rows).stream()
+        Optional<JoinChoice> shares = shared.joinsCovering(rows).stream()
                 .<JoinChoice>map(join -> new JoinChoice.Shared(0, join))
-                .findFirst()
-                .or(() -> asLive.map(split -> new JoinChoice.Own(0, split)))
-                .orElse(best);
+                .findFirst();
+        Optional<Split> asLive = shares.isPresent() && live.change() == ViewChange.NONE
+                ? Optional.empty()
+                : liveOrders.lastJoinOf(orders.apply(rows));
+        if (asLive.filter(
+                        split -> live.costOfDeparting(split.join()) > 0 || (shares.isEmpty() && isLive(split, columns)))
+                .isPresent()) {
+            return shares.orElseGet(() -> new JoinChoice.Own(0, asLive.get()));
+        }
+        JoinChoice best = cheapest(rows, columns);
+        return asLive.isPresent() || live.costOfDeparting(best.split().join()) == 0 ? best : shares.orElse(best);
+    }
+
+    /** No search could find a cheaper one. */
+    private boolean isLive(Split split, List<Term> columns) {
+        return live.change() == ViewChange.NONE && cost(split, columns, this::costUnlessNew) == 0;
     }
 
     /** What is live may have been laid out for another graph, in an order that nothing would now suggest. */
@@ -108,9 +112,22 @@ final class LayoutSearch {
                     request -> index(request).cost());
         }
         if (best.cost() > 0 && live.precedent().hasIndexes()) {
-            best = better(best, orders.apply(rows).otherSplits(), columns, this::costUnlessNew);
+            best = better(
+                    best,
+                    orders.apply(rows).otherSplits().stream()
+                            .filter(this::mayNeedNoNewIndex)
+                            .toList(),
+                    columns,
+                    this::costUnlessNew);
         }
         return best;
+    }
+
+    private boolean mayNeedNoNewIndex(Split split) {
+        return Stream.of(Port.LEFT, Port.RIGHT)
+                .flatMap(side -> split.join().indexedAtMost(side).stream())
+                .allMatch(rows -> shared.hasIndexLike(rows)
+                        || !live.precedent().indexesLike(rows).isEmpty());
     }
 
     private JoinChoice better(
@@ -125,7 +142,12 @@ final class LayoutSearch {
         return best;
     }
 
-    IndexChoice index(IndexRequest request) {
+    /** Its cost may be left out, where there is nothing to weigh it against. */
+    IndexChoice chooseIndex(IndexRequest request) {
+        return shared.indexesCovering(request).isEmpty() ? index(request, price -> price.share) : index(request);
+    }
+
+    private IndexChoice index(IndexRequest request) {
         return index(request, price -> price.share + costOfJoining(request));
     }
 

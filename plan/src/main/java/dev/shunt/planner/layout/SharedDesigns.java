@@ -81,6 +81,10 @@ final class SharedDesigns {
                 .toList();
     }
 
+    boolean hasIndexLike(IndexedRows rows) {
+        return indexes.containsKey(rows.unfiltered());
+    }
+
     List<IndexDesign> indexesCovering(IndexRequest request) {
         return indexes.getOrDefault(request.indexed().unfiltered(), List.of()).stream()
                 .filter(index -> covers(index.rows(), request.rows()))

@@ -39,19 +39,30 @@ final class SnowflakeSearch {
     /** Two versions of an edge must fit into one input, with a few copies for each lookup. */
     private static final int MOST_LOOKUPS = 48;
 
-    private final KeyOrders keyOrders;
-    private final Map<Identity, Optional<Snowflake>> found = new HashMap<>();
+    private final LayoutContext context;
+    private final Map<Identity, Optional<Snowflake>> found;
 
     private final LookupPolicy policy;
     private final Precedent precedent;
     private final Supplier<String> view;
     private final Map<Identity, Boolean> followsClock = new HashMap<>();
 
-    SnowflakeSearch(KeyOrders keyOrders, LookupPolicy policy, Precedent precedent, Supplier<String> view) {
+    SnowflakeSearch(
+            LayoutContext context,
+            LookupPolicy policy,
+            Precedent precedent,
+            Supplier<String> view,
+            Map<Identity, Optional<Snowflake>> found) {
+        this.found = found;
         this.precedent = precedent;
         this.view = view;
         this.policy = policy;
-        this.keyOrders = keyOrders;
+        this.context = context;
+    }
+
+    /** A cache, which attempts at one blueprint share. */
+    Map<Identity, Optional<Snowflake>> found() {
+        return found;
     }
 
     /** Where joins are one to one, several instances could be the root. A table is the least likely to be replaced by an edit. */
@@ -189,8 +200,7 @@ final class SnowflakeSearch {
                 ? Optional.of(new Step(
                         instance,
                         host.instance,
-                        keyOrders
-                                .liveOrders()
+                        context.liveOrders()
                                 .arranged(
                                         inUsualOrder(bindings),
                                         operand.rows(),
@@ -230,7 +240,7 @@ final class SnowflakeSearch {
         if (nested.isPresent() || !host.canGive(bindings)) {
             return nested;
         }
-        List<Binding> arranged = keyOrders.liveOrders().arranged(bindings, right, Binding::own);
+        List<Binding> arranged = context.liveOrders().arranged(bindings, right, Binding::own);
         List<Term> key = arranged.stream().map(Binding::own).toList();
         if (Dependencies.isUnique(right, key)) {
             return Optional.of(new Step(instance, host.instance, arranged, new Target.Indexed(operand)));
@@ -248,7 +258,7 @@ final class SnowflakeSearch {
     }
 
     private Step counted(Instance instance, Host host, List<Binding> bindings, Atom.Group group) {
-        List<Binding> key = keyOrders.keyOf(group).terms().stream()
+        List<Binding> key = context.keyOf(group).terms().stream()
                 .map(term -> bindings.get(group.keys().indexOf(term)))
                 .toList();
         return new Step(instance, host.instance, key, new Target.Counted(group));
@@ -266,7 +276,7 @@ final class SnowflakeSearch {
         Optional<List<Term.Leaf>> columns = switch (instance.atom()) {
             case Atom.Table _ -> instance.key();
             case Atom.Group group ->
-                Optional.of(keyOrders.keyOf(group).terms().stream()
+                Optional.of(context.keyOf(group).terms().stream()
                         .map(term -> instance.leaf(new Attribute.Passed(term)))
                         .toList());
             case Atom _ -> Optional.empty();

@@ -1,6 +1,7 @@
 package dev.shunt.planner.layout;
 
 import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Identity;
@@ -9,10 +10,27 @@ import dev.shunt.planner.layout.Provenance.Origin;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** Follows terms up to the tables. It finds for a term what {@code ColumnTracer} does for the column that stores it. */
 final class TermTracer {
     private final Map<Identity, Provenance> known = new HashMap<>();
+    private final Map<Identity, Set<StoreId>> tables = new HashMap<>();
+
+    Set<StoreId> tablesBeneath(Atom atom) {
+        Set<StoreId> found = tables.get(atom.id());
+        if (found == null) {
+            found = atom instanceof Atom.Table table
+                    ? Set.of(table.store())
+                    : JoinOrder.inputsOf(atom).stream()
+                            .flatMap(input -> input.instances().stream())
+                            .flatMap(instance -> tablesBeneath(instance.atom()).stream())
+                            .collect(Collectors.toSet());
+            tables.put(atom.id(), found);
+        }
+        return found;
+    }
 
     Provenance of(Term term) {
         Provenance found = known.get(term.id());
