@@ -15,3 +15,66 @@ A fork ends as the sum of its new edges, whatever the old ones meant. So any pai
 `ForkChoice` then follows the samples, and admission plans again without the forks in which most rows differ.
 
 Gone are `Resemblance`, the rule for renumbered windows, the rule for lookups of replaced groups, and the comparison of outlines in `Predecessor`.
+
+## Stores that edits build
+We do not have those histories, so `HardGraph` draws graphs like them: chains of CTEs, wide unions, rankings, and joins of up to ten sides without keys. At 500 views it has 3,167 stores, where the largest real graph had 3,127.
+The counts are for 22 edits of 11 kinds near the roots of two graphs of 48 views, and only of unedited views. Each line includes those above it.
+
+| | Built from nothing | Forked, with a scan | Forked, without |
+|---|--:|--:|--:|
+| `c1ad8fcb` | 2,189 | 148 | 882 |
+| Pairing by provenance, and new formulas compared | 723 | 385 | 2,177 |
+| Keys of indexes in their live order | 474 | 281 | 2,428 |
+| Joins in their live order | 391 | 251 | 2,537 |
+| As landed, with the day's other changes | 414 | 270 | 2,500 |
+
+In the graph of 500 views, one new formula for a key built 667, and now 80. The same factors would leave 1,100 to 1,700 of the 9,092, so the goal of 1,000 is not shown.
+
+What is left:
+- **Another width.** Rankings and indexes store the columns beneath a formula. If a new formula reads one more, each store that carries it is built again, down to the next groups. This is most of it.
+- **A store that nothing reads** is built rather than computed into a fork.
+- **Joins** whose sources the edit changes.
+
+**What failed.** We first took the live join that was *most* like the wanted one. That built 877 stores, and so more than leaving joins alone. An index is shared by all its readers, so one wrong match widens it, and all above it.
+Only equal counts of sources are now believed. Sets of sources did worse than counts (957), as a table is often joined twice. For the keys of groups, outlines misled: they change places in a join of a view with itself.
+
+Not built: letting an edited store inherit its predecessor's outline. All below would then look as it does after a new filter. But identities would depend on history, and the last release would not read them alike.
+
+## Where forking and building cross
+`ForkBenchmark` moves a share of 400,000 rows to other groups, above more groups and a ranking. It is one run in memory on a busy machine, without replicas, which favours building.
+
+A fork is kept unless it is fed over a fifth of a build's rows, and loses even with what its readers gain. The second plan is made only if it saves 15% of all the work, or if a store's own sample shows that most of it differs.
+These thresholds were set on our examples, and on no other graph.
+
+- *Trusting the count of steps alone* made seven changes of the examples dearer. It overcounts a patch's scan, and takes every reader of a small changed store to change.
+- *Where old and new rows come from different stores,* their samples share no row. `SampleDistance` then sees only gross differences, and the fork is kept otherwise. So an edit that changes a third of such a store's rows can take two to three times as long as a build. Budgets still assume that all differs.
+- *Not built:* choosing in the engine, when a backfill's sorted rows can be compared with its origin's. That would be exact, and need no second plan. All shards would have to agree for the forks below.
+
+| `RowCountsTest`, 60,000 rows | Read, before and after | Written |
+|---|--:|--:|
+| `bramble` 25 | 85,123; 59,023 | 27,035; 24,512 |
+| `bramble` 27 | 53,428; 55,952 | 21,510; 18,659 |
+| `larkspur` 12 | 188,695; 141,320 | 29,209; 31,558 |
+| `mobile-usage` 04 | 389,189; 293,570 | 35,596; **80,370** |
+| `mobile-usage` 05 | 76,984; 68,978 | 33,651; 28,700 |
+| `parcels` 11 | 250,081; 226,518 | 39,553; 39,554 |
+| `rivers` 04 | 144,303; 92,674 | 87,351; 70,780 |
+| `subscriptions` 01 | 45,511; 45,407 | 1,913; **3,609** |
+| `subscriptions` 06 | 220,787; 189,811 | 209,206; 142,318 |
+
+The others moved by under 6%. `mobile-usage` 04 now builds its sessions anew, and `subscriptions` 01 a few small groups. We did not time either.
+
+## Planning
+An edit near the root of the 500 views, warm, in seconds of one thread on a busy machine:
+
+| | A filter | A formula for a key |
+|---|--:|--:|
+| `c1ad8fcb` (wall clock) | 16-25 | 29-31 |
+| Now | 6.5-7.6 | 9.2-10.2 |
+
+Of the first, 46% proved again that a join's key is not NULL, for each candidate. The rest of the gain is from not searching for a join that is live, and from remembering proofs and snowflakes. We did not time these apart.
+Laying out is still 59%, and placing 35%, which is done twice if a fork turns out to have no patched reader. All views that share a table with the edit are still laid out, and usually twice.
+
+From `apply` to live, the same formula took 72 s and now 34 s, on one node with empty tables. Each was one run while the machine had twice as many threads as cores; the node's processor time was 111 s and 88 s.
+**The goal of 3 s is missed by far.** Of the 34 s, 15 are planning, 12 the epochs of backfills that have no rows but follow one another, and 2 each the estimate and the checks.
+Next: lay out only the views whose forms change, and finish at once a backfill whose sources do not differ.

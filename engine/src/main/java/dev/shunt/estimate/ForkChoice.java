@@ -47,8 +47,9 @@ public record ForkChoice(Set<Identity> builtAnew, double secondsSaved) {
         for (StoreId fork : forks.reversed()) {
             WorkCount.StoreWork work = count.stores().get(fork);
             double own = work.stepsAnew - stepsAsFork(work);
-            double gain = gains.merge(
-                    fork, work.rowsPatched < FEW_ROWS * work.rowsAnew ? Math.max(0, own) : own, Double::sum);
+            // A check holds hardly any rows, so their share says nothing.
+            boolean takesFew = work.rowsPatched < FEW_ROWS * work.rowsAnew || scope.store(fork) instanceof Store.Check;
+            double gain = gains.merge(fork, takesFew ? Math.max(0, own) : own, Double::sum);
             List<StoreId> above = forksAbove(fork, scope);
             // A copy has no label of its own, and is a fork whenever what it copies is.
             double passedUp = labels.containsKey(fork) ? Math.max(0, gain) : gain;
@@ -57,6 +58,7 @@ public record ForkChoice(Set<Identity> builtAnew, double secondsSaved) {
         var anew = new HashSet<StoreId>();
         double leastLoss = LEAST_LOSS * count.steps();
         double saved = 0;
+        double surelySaved = 0;
         for (StoreId fork : forks) {
             List<StoreId> above = forksAbove(fork, scope);
             WorkCount.StoreWork work = count.stores().get(fork);
@@ -64,9 +66,11 @@ public record ForkChoice(Set<Identity> builtAnew, double secondsSaved) {
             if ((labels.containsKey(fork) && loses) || (!above.isEmpty() && anew.containsAll(above))) {
                 anew.add(fork);
                 saved += stepsAsFork(work) - work.stepsAnew;
+                // Its own sample shows this, where the rows that a fork above changes are only inferred.
+                surelySaved += above.isEmpty() && mostDiffer(work) ? stepsAsFork(work) - work.stepsAnew : 0;
             }
         }
-        return saved <= LEAST_SAVING * count.steps()
+        return saved <= LEAST_SAVING * count.steps() && Math.min(saved, surelySaved) <= leastLoss
                 ? ALL_FORKS
                 : new ForkChoice(
                         anew.stream()

@@ -32,7 +32,9 @@ final class PatchGroups implements ReuseRule<WantedGroups> {
     /** The first accumulator says which groups there are, so it decides whether the store is worth patching. */
     private static Proof<Match> matchOf(Store.Groups store, WantedGroups wanted) {
         Proof<Match> same = wanted.matchWithSameKeys(store);
-        return same instanceof Proof.Proven || wanted.canRollUp()
+        return same instanceof Proof.Proven
+                        || !wanted.reuse().mayCompareFormulas(wanted.design(), store)
+                        || wanted.canRollUp()
                 ? same
                 : wanted.match(store, store.accumulators().getFirst(), 0);
     }

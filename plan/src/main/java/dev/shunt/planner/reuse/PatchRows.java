@@ -81,11 +81,16 @@ final class PatchRows implements ReuseRule<WantedRows> {
     private static Proof<Match> match(WantedRows wanted, Store.Derived store, List<Integer> positions) {
         ReuseState reuse = wanted.reuse();
         List<Edge> before = reuse.circuit().edgesInto(Part.whole(store.id()));
+        // Were a new formula to move most rows, a fork would write its unread columns again too.
+        int changeable = before.getFirst().columns().size() > positions.size()
+                        || !reuse.mayCompareFormulas(wanted.design(), store)
+                ? 0
+                : Integer.MAX_VALUE;
         return wanted.arranged(store, positions, (old, edge) -> Difference.readSameStores(old, edge, reuse))
                 .map(after -> Patch.between(
                                 before,
                                 after,
-                                Integer.MAX_VALUE,
+                                changeable,
                                 reuse,
                                 wanted.design().view())
                         .map(patch -> new Match(store, positions, after, patch)))

@@ -180,6 +180,11 @@ final class ReuseState {
         return mayFork(design.view()) && !abstentions.forks().contains(design.id());
     }
 
+    /** Another view's store that only happens to be freed has no reason to hold nearly the same rows under other formulas. */
+    boolean mayCompareFormulas(Design design, Store.Derived old) {
+        return live.serves(old.id(), design.view());
+    }
+
     boolean mayRecompute(Design design, Store.Derived old) {
         return mayUse(Shortcut.RECOMPUTE)
                 && !abstentions.recomputations().contains(design.id())
