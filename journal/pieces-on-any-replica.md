@@ -61,7 +61,7 @@ With four processes on crowded cores, one of them with a third of the threads, f
 - **The first checkpoint.** Each migration's scans paused after 0.75 s until a checkpoint had their first range: 4 to 6 s on all nodes, in those runs. That is for [failovers within seconds of each other](bugs/close-failovers-kept-nothing.md),
   so a generation that has lasted 10 s now skips it. A failover in a migration's first seconds then costs what one in its middle does.
 - **A disk that stalls.** Six times in the real run one node's flush took half a second or more. Each time its shards moved away and back, and once the handover took over 10 s, so all went back to a checkpoint.
-  No epoch waits for a flush. So the shards now stay unless the disk is still slow 4 s later, and the handover has a minute. The price: a disk that hangs for good keeps its shards for 7 s, and not 3.
+  No epoch waits for a flush. So the shards now stay unless the disk is still slow 4 s later, and the handover has a minute. The price: a disk that hangs for good keeps its shards for 7 s, and not 3, or for 4 s if epochs have to read from it.
 
 ## Wrong guesses
 - **That lending could be one more task of the leader's.** The leader that needs help is the one whose threads are slowest to come free. Followers waited 0.5-0.8 s for each loan of 0.12 s.

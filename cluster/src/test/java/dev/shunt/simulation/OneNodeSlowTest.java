@@ -9,6 +9,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
+import dev.shunt.simulation.network.SimulatedWork;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.testing.BrokenPromise;
@@ -178,6 +179,20 @@ class OneNodeSlowTest {
         rehearsal.finish();
 
         assertThat(cluster.state().generation().number()).isEqualTo(generation);
+    }
+
+    @Test
+    void aDiskThatHoldsUpAnEpochLosesItsShardsSooner() {
+        Rehearsal rehearsal = rehearse(3);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+
+        cluster.disk(victim).delayOperations(ofSeconds(30));
+        cluster.network.chargeEachNodeWork(
+                (node, _) -> new SimulatedWork.Charge(node.equals(victim) ? ofSeconds(30) : Duration.ZERO, 1));
+        rehearsal.world.runFor(ofSeconds(6));
+
+        assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
     }
 
     /** Its checkpoints take too long for a handover, but they do go on. */

@@ -172,6 +172,13 @@ public final class Generations {
                         && !(node.equals(term.transport().self()) && lead.hasSuccessor()));
     }
 
+    /** An epoch does wait for a disk if it has to read from it, or to spill. */
+    private boolean mustLoseItsShards(NodeId node) {
+        return roster.mustLoseItsShards(node)
+                || (roster.isTooSlowToHandOver(node)
+                        && pace.window().isStalled(term.loop().now()));
+    }
+
     private boolean canDoWithout(NodeId node) {
         return choice.forANewGeneration()
                 .filter(leaders -> !leaders.contains(node))
@@ -214,7 +221,7 @@ public final class Generations {
         fullDisks.review();
         catchUps.review();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
-        running.flatMap(driver -> choice.slowAmong(leadersOf(driver), roster::mustLoseItsShards))
+        running.flatMap(driver -> choice.slowAmong(leadersOf(driver), this::mustLoseItsShards))
                 .ifPresent(node -> abandon(node + " is slow"));
         running.ifPresent(this::reviewHandover);
         predecessor = isServing()
