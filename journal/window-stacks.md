@@ -83,5 +83,10 @@ A million rows under a running sum, the three steps of a session, and its groups
 - **Reading each moment by itself** touched 460 to 1,258 rows for one insert, against a limit of 250. The two now share the stored rows that either has read.
 - **One page of context** failed for nearly every session, since a running count must start at a page's edge, and `LAG` is wrong in the first row after it.
 
+## Found on forty machines
+The busiest nodes spent 70-90% of their epochs on the pages of `top_shippers`, a top ten, which should have none. A ranking that was only retained for `revert` had no reader to
+give it a limit, and so lost the one that it had. It now keeps that. The profile also showed that pages are stored descending, so a walk forwards opened a scan for each.
+After four of those it now reads the rest in one. Neither has been measured on those machines.
+
 ## Next
 Make the folds of a new call in the background, so that large partitions keep their rows too. Then let ranks be calls of a stack, and a new column a further part of a ranking.

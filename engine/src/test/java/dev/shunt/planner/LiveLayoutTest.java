@@ -3,11 +3,14 @@ package dev.shunt.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import java.util.List;
+import java.util.Optional;
+import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -139,6 +142,20 @@ class LiveLayoutTest {
                         .calls())
                 .hasSameSizeAs(
                         rankings(first.next().dataflow().stores()).getFirst().calls());
+    }
+
+    @Test
+    void aRetainedRankingKeepsItsLimit() {
+        String view =
+                "CREATE VIEW v AS SELECT * FROM (SELECT id, row_number() OVER (PARTITION BY member ORDER BY %s, id) AS place FROM loans) r WHERE place <= 10;";
+        Plan first = first(view.formatted("book"), 1);
+        var retaining = new PlanOptions(false, false, true, Optional.empty(), 60_000, false);
+
+        Plan plan = planner.plan(first.next(), graph(view.formatted("book DESC")), retaining, first.nextFreeNumber());
+
+        assertThat(rankings(plan.next().dataflow().stores()))
+                .hasSize(2)
+                .allMatch(store -> store.limit().equals(OptionalLong.of(10)));
     }
 
     private static List<Store.Groups> builtFromNothing(Plan plan, String view) {

@@ -36,6 +36,8 @@ final class PageIndex {
         static final Stretch NONE = new Stretch(null, WeightedBatch.EMPTY);
     }
 
+    private static final int MOST_SCANS_FORWARD = 4;
+
     private final StoredPages pages;
     private final Trace stored;
     private final int keyWidth;
@@ -48,6 +50,7 @@ final class PageIndex {
 
     private Stretch recent = Stretch.NONE;
     private Stretch ending = Stretch.NONE;
+    private int scansForward;
 
     PageIndex(StoredPages pages, WorkContext work) {
         this.pages = pages;
@@ -101,11 +104,22 @@ final class PageIndex {
                 : scan(partition, PositionRange.within(partition).from(positionOf(partition, position)));
     }
 
-    /** The same for the page that starts there. Those after it are often needed too, as for a running sum, so it first tries the partition's last. */
+    /** The same for the page that starts there. Those after it are often needed too, as for a running sum, so it first tries the partition's last.
+     * A scan goes backwards, and so gives only one of them. After a few such scans it reads all that are left in one. */
     RowPage findNext(byte[] partition, byte[] position) {
         RowPage known = atHand(partition, position, false);
         if (known == null && !Arrays.equals(ending.partition, partition)) {
             ending = read(partition, PositionRange.within(partition));
+            scansForward = 0;
+        } else if (known == null && ++scansForward > MOST_SCANS_FORWARD) {
+            byte[] end =
+                    PositionRange.ALL.after(positionOf(partition, position)).start();
+            List<WeightedBatch> rest = stored.scan(
+                            PositionRange.within(partition).before(end), columns, work)
+                    .toList();
+            ending = new Stretch(
+                    partition,
+                    rest.isEmpty() ? WeightedBatch.EMPTY : stored.shape().concatenate(rest));
         }
         return known != null ? known : find(partition, position);
     }

@@ -157,7 +157,7 @@ final class StackPages {
     }
 
     void holdAll() {
-        for (RowPage page = holdsAll ? null : at(partition); page != null; page = next(page)) {
+        for (RowPage page = holdsAll ? null : at(partition); page != null; page = nextOfMany(page)) {
             pass.work().check();
         }
         holdsAll = true;

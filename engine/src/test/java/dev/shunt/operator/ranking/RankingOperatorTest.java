@@ -259,6 +259,21 @@ class RankingOperatorTest {
         assertThat(work.rowsRead() - read).isLessThan(250);
     }
 
+    /** Nothing reads the changes, so only the pages after it move. */
+    @Test
+    void aRowAtTheStartOfARunningSumReadsEachLaterPageOnce() {
+        WorkContext work = WorkContext.ofNode(64 << 20, Sizes.STANDARD);
+        var rig = new RankingRig(sumOver(Frame.UP_TO_ROW), FED, work);
+        rig.apply(rig.additions(ones(0, 20_000)), Batches.allColumns());
+        rig.seal(true);
+        long pages = rig.heldRows() - 20_000;
+        long read = work.rowsRead();
+
+        rig.attach(rig.additions(ones(-1, 0)));
+
+        assertThat(work.rowsRead() - read).isBetween(pages, pages + 400);
+    }
+
     @Test
     void anInsertInTheMiddleOfAPageReadsThatPageOnce() {
         WorkContext work = WorkContext.ofNode(64 << 20, Sizes.STANDARD);

@@ -55,7 +55,9 @@ public final class RankLimits {
     public void applyTo(Circuit circuit) {
         for (Store store : List.copyOf(circuit.stores())) {
             if (store instanceof Store.Ranking ranking) {
-                long limit = limits.getOrDefault(store.id(), ALL);
+                // One that is only retained has no reader. Without its limit it would have to keep pages, at every
+                // write.
+                long limit = limits.getOrDefault(store.id(), ranking.limit().orElse(ALL));
                 circuit.put(ranking.withLimit(limit == ALL ? OptionalLong.empty() : OptionalLong.of(limit)));
             }
         }
