@@ -58,7 +58,7 @@ public final class PlainStack {
         }
     }
 
-    /** Its frame is as many rows before each as its parameter says. */
+    /** Its frame is as many rows before each as its parameter says, so it is NULL for all later rows. */
     private static void findRepeats(WindowStack.Call call, List<Object[]> rows) {
         var seen = new HashSet<>();
         for (int row = 0; row < Math.min(rows.size(), (Long) call.function().parameter()); row++) {
