@@ -25,5 +25,8 @@ One run of each, on a machine with about as much other work as it has cores. The
 | The replay ends | 5.2 | about 2.9 |
 | The longest gap in acknowledgements | 5.5 | 3.0 |
 
-Only the first two rows are this change's: the replays had 73,000 and 56,000 writes. The rest of the gap is the replay, for which each `DELETE` waits.
+With light traffic of inserts alone, the longest gap was 2.0 to 2.8 s in six kills before, and 0.7 to 1.0 s in ten kills after, each of which took one term.
+Now that a `DELETE` no longer waits for the replay, the busy cluster's gap was 1.2 s in one run.
+
+Only the table's first two rows are this change's: the replays had 73,000 and 56,000 writes. The rest of that gap was the replay, for which each `DELETE` then waited.
 A machine that loses power or is frozen refuses nothing, and still takes the timeout.

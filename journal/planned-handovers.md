@@ -111,3 +111,6 @@ for 15 s, unless another is away or slow. One run each; the client's own collect
 | The same, and a client without its collector | 29,400 | | 92% | 1.6 |
 
 Only the second run was watched through its second handover, whose first large epoch took 2.0 s for 43,000 writes.
+
+A practice keeps its stores on the heap, so it begins with two small epochs, and stops before they could take a sixth of that. Seven small epochs used up most of its 15 s,
+as a cold one takes a second whatever its rows: it made 35,000 changes where it had made 100,000, and the lowest 10 s were 55%.

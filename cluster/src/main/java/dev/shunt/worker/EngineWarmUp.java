@@ -33,6 +33,8 @@ public final class EngineWarmUp implements ColdStart {
     /** Some tens of thousands of rows, of which the graph may make a hundred times the bytes. */
     private static final long ROW_BYTES = Math.min(2 << 20, NodeShare.EPOCH.limitBytes() / 200);
 
+    private static final long MOST_STORED_BYTES = NodeShare.EPOCH.limitBytes() / 2;
+
     /** Each row is written about so often. */
     private static final int PASSES = 3;
 
@@ -104,7 +106,9 @@ public final class EngineWarmUp implements ColdStart {
 
     private static int run(Practice practice, long began) {
         int changes = 0;
-        while (changes < PASSES * practice.rowCount() && System.nanoTime() - began < LONGEST.toNanos()) {
+        while (changes < PASSES * practice.rowCount()
+                && practice.bytesAfterNextEpoch() < MOST_STORED_BYTES
+                && System.nanoTime() - began < LONGEST.toNanos()) {
             changes += practice.runEpoch();
         }
         return changes;

@@ -64,8 +64,25 @@ class EngineWarmUpTest {
             try (var practice = new Practice(EngineExercise.of(live), Map.of(new ShardId(0), replica), 1 << 20)) {
                 assertThat(practice.rowCount()).isEqualTo(1_010);
                 // Enough for inserts, updates and deletes of each row, over runs in files.
-                assertThat(IntStream.range(0, 20).map(_ -> practice.runEpoch()).sum())
+                assertThat(IntStream.range(0, 22).map(_ -> practice.runEpoch()).sum())
                         .isGreaterThan(3_000);
+            }
+        }
+    }
+
+    @Test
+    void itsEpochsGrowFromAFewRowsSoThatItsSizeCanBeWatched() {
+        try (var replica = new MemoryState()) {
+            fill(replica, 1_000);
+            try (var practice = new Practice(EngineExercise.of(live), Map.of(new ShardId(0), replica), 1 << 20)) {
+                assertThat(practice.runEpoch()).isLessThan(10);
+                long atFirst = practice.bytesAfterNextEpoch();
+                assertThat(IntStream.range(0, 10)
+                                .map(_ -> practice.runEpoch())
+                                .max()
+                                .orElseThrow())
+                        .isBetween(150, 250);
+                assertThat(practice.bytesAfterNextEpoch()).isGreaterThan(atFirst);
             }
         }
     }

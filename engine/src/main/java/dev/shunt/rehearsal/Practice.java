@@ -19,6 +19,7 @@ import dev.shunt.storage.StateReader;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.trace.Run;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
@@ -44,8 +45,11 @@ public final class Practice implements AutoCloseable {
 
     private static final int EPOCHS_BETWEEN_CHECKPOINTS = 2;
 
-    /** It ends the practice of a graph whose joins multiply rows, before the heap is full. */
-    private static final int MOST_ENTRIES_FOR_A_ROW = 200;
+    /** The first epochs take only one row in so many, so that a graph which multiplies rows shows that while they are few. */
+    private static final List<Integer> FIRST_STRIDES = List.of(SLICES * SLICES * SLICES, SLICES * SLICES);
+
+    /** An epoch fails if it changes more. */
+    private static final int MOST_ENTRIES_FOR_A_ROW = 20;
 
     private final Dataflow dataflow;
     private final Map<Store.Table, List<Object[]>> rows = new LinkedHashMap<>();
@@ -107,6 +111,19 @@ public final class Practice implements AutoCloseable {
         return rows.values().stream().mapToInt(List::size).sum();
     }
 
+    /** About the most that its stores will take of the heap. */
+    public long bytesAfterNextEpoch() {
+        return storedBytes() * (epoch <= FIRST_STRIDES.size() ? SLICES + 1 : 2);
+    }
+
+    private long storedBytes() {
+        return states.stream()
+                .flatMap(state -> state.heldSpaces().stream().flatMap(space -> state.traces(space).values().stream()))
+                .flatMap(trace -> trace.runs().stream())
+                .mapToLong(Run::bytes)
+                .sum();
+    }
+
     /** Runs one epoch, and returns the number of its changes. It throws if it is interrupted, or passes a rehearsal's limits. */
     public int runEpoch() {
         var changes = new ArrayList<RowChange>();
@@ -123,14 +140,15 @@ public final class Practice implements AutoCloseable {
 
     /** From the second pass on, a key gets the values of a neighbouring row, so that its write is an update. */
     private void addChanges(Store.Table table, List<Object[]> own, List<RowChange> changes) {
-        for (int index = epoch % SLICES; index < own.size(); index += SLICES) {
+        int stride = epoch < FIRST_STRIDES.size() ? FIRST_STRIDES.get(epoch) : SLICES;
+        for (int index = epoch % SLICES; index < own.size(); index += stride) {
             Object[] row = own.get((index + epoch / SLICES) % own.size()).clone();
             for (int slot : table.keyColumns()) {
                 row[slot] = own.get(index)[slot];
             }
             changes.add(new RowChange(table.id(), keyOf(table, row), RowCodec.encode(row)));
         }
-        for (int index = (epoch + 1) % SLICES; index < own.size(); index += 2 * SLICES) {
+        for (int index = (epoch + 1) % SLICES; index < own.size(); index += 2 * stride) {
             changes.add(RowChange.delete(table.id(), keyOf(table, own.get(index))));
         }
     }
