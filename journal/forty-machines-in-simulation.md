@@ -16,6 +16,8 @@ while over half the cores were idle. `SlowBarriersTest` had three nodes, a tenth
 
 It leaves out spot checks, the network's rates, slow disks and the collector. Its backfills take no cores from epochs, but for the slow barriers.
 
+A second mode, `SCANNED`, has backfills take each machine as long as its rows do. [That decided against the balancer](pieces-on-any-replica.md).
+
 ## What `f18330ba` does
 One run for each row. `-Dsimulation.nodes` and `-Dsimulation.seed` choose another.
 

@@ -42,8 +42,7 @@ So `LeaderBalancer` and `NodeSpeeds` were deleted. They are in `c1ad8fcb`, with 
 
 With the two changes below and the leader's real pace, a change takes 25.5 s in the first 100 s, which is what `FortyMachinesTest` runs.
 
-The promise check's `borrowers` kills, pauses and cuts off real followers during a loan. With seed 6 all six faults met one, and every promise held. With seed 5, before the second wrong guess below was mended,
-three found no loan, and the rest held.
+The promise check's `borrowers` kills, pauses and cuts off real followers during a loan. In the last of [its runs](promise-audit.md) all six faults met one, and every promise held.
 
 ## On forty machines
 [One run](forty-machines-with-one-window.md) had loans among many other changes, and none ran beside it without, so it shows no gain by itself. It had 2 generations, where the last had 48, and no wrong answer.

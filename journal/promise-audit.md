@@ -1219,3 +1219,12 @@ and the refusals of a revert to a table that is no longer followed and of a tabl
 
 One run of `PromisesIT` at b7dc64b0 blamed a view that stopped below a rebuilt one, as its class was `metadata`. The plan had said that it stops, in its reason, as `f18330ba` does too.
 The judge now accepts that reason, in the view's own entry only. Whoever read the failure also changed the judge.
+
+## 2027-01-10: the new scenario `borrowers`, alone
+Each run was beside other work, at a load of 60 to 87. In none was an answer wrong.
+
+| Seed | What happened |
+|--:|---|
+| 5 | Stopped by hand after three faults had found no loan. The weak node seems to have led no shard, as leaders still moved by speed |
+| 5 | Without that, three of six faults found no loan, and all that was judged held. Leaders then came to judge their backlog [by their real pace](pieces-on-any-replica.md), and the scenario's rows were made costlier |
+| 6 | All six faults met a loan, and every promise held. The worst lag was 4.5 s, and the worst wait to write 4.1 s |
