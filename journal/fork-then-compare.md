@@ -43,7 +43,18 @@ Not built: letting an edited store inherit its predecessor's outline. All below 
 ## Where forking and building cross
 `ForkBenchmark` moves a share of 400,000 rows to other groups, above more groups and a ranking. It is one run in memory on a busy machine, without replicas, which favours building.
 
-A fork is kept unless it is fed over a fifth of a build's rows, and loses even with what its readers gain. The second plan is made only if it saves 15% of all the work, or if a store's own sample shows that most of it differs.
+| Rows that move | One scan: read, written, processor seconds | Other inputs | Built anew |
+|--:|--:|--:|--:|
+| 1% | 0.46M, 0.02M, 0.44 | 1.26M, 0.02M, 0.34 | 1.60M, 1.17M, 0.2-0.6 |
+| 10% | 0.96M, 0.24M, 0.46 | 1.76M, 0.24M, 0.48 | the same |
+| 25% | 2.27M, 0.59M, 1.36 | 3.07M, 0.59M, 0.65 | |
+| 50% | 3.70M, 1.17M, 2.74 | 4.47M, 1.17M, 0.79 | |
+| 100% | 3.95M, 2.34M, 2.58 | 4.76M, 2.34M, 1.02 | |
+
+They cross at half of the rows by what is written, at a tenth to a fifth by what is read, and at a tenth or less by processor time. We had expected a third.
+The count of steps alone kept two of the three forks at 50%. So a fork that is fed over half a build's rows now counts as at least one and a half builds, and the choice turns between 10% and 25%.
+
+A fork is kept unless it is fed over a fifth of a build's rows, and loses even with what its readers gain. The second plan is made only if it saves 15% of all the work, or if a store's own sample shows that a quarter of it differs.
 These thresholds were set on our examples, and on no other graph.
 
 - *Trusting the count of steps alone* made seven changes of the examples dearer. It overcounts a patch's scan, and takes every reader of a small changed store to change.
@@ -52,17 +63,17 @@ These thresholds were set on our examples, and on no other graph.
 
 | `RowCountsTest`, 60,000 rows | Read, before and after | Written |
 |---|--:|--:|
-| `bramble` 25 | 85,123; 59,023 | 27,035; 24,512 |
+| `bramble` 25 | 85,123; 55,819 | 27,035; 24,634 |
 | `bramble` 27 | 53,428; 55,952 | 21,510; 18,659 |
-| `larkspur` 12 | 188,695; 141,320 | 29,209; 31,558 |
-| `mobile-usage` 04 | 389,189; 293,570 | 35,596; **80,370** |
-| `mobile-usage` 05 | 76,984; 68,978 | 33,651; 28,700 |
+| `larkspur` 12 | 188,695; 126,802 | 29,209; 28,185 |
+| `mobile-usage` 04 | 389,189; 296,073 | 35,596; **81,381** |
+| `mobile-usage` 05 | 76,984; 69,017 | 33,651; 28,700 |
 | `parcels` 11 | 250,081; 226,518 | 39,553; 39,554 |
 | `rivers` 04 | 144,303; 92,674 | 87,351; 70,780 |
 | `subscriptions` 01 | 45,511; 45,407 | 1,913; **3,609** |
 | `subscriptions` 06 | 220,787; 189,811 | 209,206; 142,318 |
 
-The others moved by under 6%. `mobile-usage` 04 now builds its sessions anew, and `subscriptions` 01 a few small groups. We did not time either.
+The others moved by under 10%. `mobile-usage` 04 now builds its sessions anew, and `subscriptions` 01 a few small groups. We did not time either.
 
 ## Planning
 An edit near the root of the 500 views, warm, in seconds of one thread on a busy machine:

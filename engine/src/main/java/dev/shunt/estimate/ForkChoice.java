@@ -27,7 +27,10 @@ public record ForkChoice(Set<Identity> builtAnew, double secondsSaved) {
     private static final double FEW_ROWS = 0.2;
 
     /** Above this share, a fork is sure to lose. A row that differs counts twice. */
-    private static final double MOST_ROWS = 1.5;
+    private static final double MANY_ROWS = 0.5;
+
+    /** It then takes at least so many times a build's steps. */
+    private static final double LEAST_COST_OF_MANY = 1.5;
 
     /** Of all the plan's steps. A loss that is smaller is within the samples' error. */
     private static final double LEAST_LOSS = 0.02;
@@ -62,12 +65,12 @@ public record ForkChoice(Set<Identity> builtAnew, double secondsSaved) {
         for (StoreId fork : forks) {
             List<StoreId> above = forksAbove(fork, scope);
             WorkCount.StoreWork work = count.stores().get(fork);
-            boolean loses = gains.get(fork) < (mostDiffer(work) ? 0 : -leastLoss);
+            boolean loses = gains.get(fork) < (manyDiffer(work) ? 0 : -leastLoss);
             if ((labels.containsKey(fork) && loses) || (!above.isEmpty() && anew.containsAll(above))) {
                 anew.add(fork);
                 saved += stepsAsFork(work) - work.stepsAnew;
                 // Its own sample shows this, where the rows that a fork above changes are only inferred.
-                surelySaved += above.isEmpty() && mostDiffer(work) ? stepsAsFork(work) - work.stepsAnew : 0;
+                surelySaved += above.isEmpty() && manyDiffer(work) ? stepsAsFork(work) - work.stepsAnew : 0;
             }
         }
         return saved <= LEAST_SAVING * count.steps() && Math.min(saved, surelySaved) <= leastLoss
@@ -80,13 +83,13 @@ public record ForkChoice(Set<Identity> builtAnew, double secondsSaved) {
                         secondsOfSteps.applyAsDouble(saved));
     }
 
-    private static boolean mostDiffer(WorkCount.StoreWork work) {
-        return work.rowsPatched > MOST_ROWS * work.rowsAnew;
+    private static boolean manyDiffer(WorkCount.StoreWork work) {
+        return work.rowsPatched > MANY_ROWS * work.rowsAnew;
     }
 
-    /** The count takes the rows that groups retract and insert to add up, as they do only where few differ. */
+    /** The count is too low where many rows differ, as {@code ForkBenchmark} shows. */
     private static double stepsAsFork(WorkCount.StoreWork work) {
-        return Math.max(work.stepsAsFork, mostDiffer(work) ? MOST_ROWS * work.stepsAnew : 0);
+        return Math.max(work.stepsAsFork, manyDiffer(work) ? LEAST_COST_OF_MANY * work.stepsAnew : 0);
     }
 
     /** Those whose difference is all that some input takes. */

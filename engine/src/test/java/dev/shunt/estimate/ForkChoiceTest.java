@@ -26,9 +26,10 @@ class ForkChoiceTest {
 
     @ParameterizedTest
     @EnumSource
-    void allIsBuiltAnewWhereEveryRowDiffers(ForkCase edit) {
+    void allIsBuiltAnewWhereManyRowsDiffer(ForkCase edit) {
         try (EstimateRig rig = edit.loaded(ROWS)) {
             assertThat(chosen(rig, edit.after(100)).transition().forks()).isZero();
+            assertThat(chosen(rig, edit.after(40)).transition().forks()).isZero();
         }
     }
 
