@@ -4,7 +4,7 @@
 cost. Slow barriers made rows seem dear, so fewer were let in, which did not shorten the barriers. The [lag window](lag-window.md) also began again at each swap and with each coordinator.
 
 ## The design
-- **Workers measure.** `TaskTimes` counts the time in which any task of the epoch runs, and the part of that which was on a processor. An epoch's work is the processor time of its busiest node, or half its busy time if that is more.
+- **Workers measure.** `TaskTimes` counts the time in which any task of the epoch runs, and the part of that which was on a processor. An epoch's work is the processor time of one of its [busier nodes](#on-forty-real-machines), or half its busy time if that is more.
   The window leaves room for cores that are four times slower, so a node that is merely crowded by a backfill uses up that room before it slows anybody. A replay has no backfill beside it.
 - **They also tell while an epoch runs,** with each probe. So rows that have become costly stop writers within a second, and a slow barrier never does. The clock cannot tell the two apart until the epoch has ended.
 - **`RowPrices`** turns that into seconds for a row of each table. Each recorded checkpoint carries the prices to all voters, and so to the next coordinator. They outlive a swap for traffic that goes on through it.
@@ -75,6 +75,21 @@ So some node is paused for a sixth of the time, and a transaction with a `DELETE
 
 The second run checked the count of some 8,000 `DELETE`s against its own record, through four kills, and all were right. Two runs had a split vote, and a gap of 5.8 and 6.3 s; that has been mended since.
 A worker's return at 70% still gave gaps of 2.6 and 3.2 s. The like came every few seconds outside the handover too, with idle shards, so we put them down to the client.
+
+## On forty real machines
+At `49354715`, with the window, writers got 80% of their rate during the changes, and 18% in the worst 10 s. The reason shown was `long_replay`. One machine lost 45% of its time to neighbours, and led a ranking's hot partitions,
+whose cost hardly depends on the rows. It was busy many times as long as the median node, and so set the prices. The room for four times slower cores was thus asked of a node that was slow already. The simulation had no such node.
+
+Now only the node at the upper quartile gets that room, and the busiest gets 2.5 times. `OneBusyNodeTest` has one such node among six. The replay also ends first where the unfinished epoch did, so that the oldest writes do not wait for younger ones.
+
+| Room for the busiest | Rate if it is busy for 0.8 s an epoch; for 1.1 s, with stolen time not counted and counted as its own | Worst lag of ten runs if it is saturated by rows, and another node freezes, s |
+|---|---|--:|
+| As before | 100% and 58%; 76% and 33% | 6.6, with stolen time counted |
+| 2 | 100%; 76% | 9.0, and 8.2 with the replay in two parts |
+| **2.5** | **100%; 98%** | 11.0, and **9.6** |
+| 3 | 100%; 98% | 11.8, and 10.2 |
+
+**This has not run on the real machines.** A node that is busy for well over a second in each epoch will still slow writers, though fewer rows would not help it. The next step is to learn that part of its work apart from the rows' price.
 
 ## Lines and constants
 | | Before | After |

@@ -6,16 +6,20 @@ import java.util.List;
 import java.util.Optional;
 
 /**
- * What an epoch has cost so far, on the node that it cost most.
+ * What an epoch has cost so far.
  *
- * @param busySeconds its time without the barriers
- * @param workSeconds its processor time. The write window leaves room for cores that are four times slower, so a node that waits for
- *     its cores or its disk counts by the clock only once that has used up half of the room
+ * @param busySeconds its time without the barriers, on the node that it took longest
+ * @param workSeconds its processor time on the busier of the ordinary nodes. The write window leaves room for cores that are four times
+ *     slower, which must not be asked again of a node that is slow already. So waiting for cores or a disk counts by half, and the busiest
+ *     quarter of the nodes by less
  * @param measured false below feature level 6, where both are guessed from the clock
  */
 record EpochCost(double seconds, double busySeconds, double workSeconds, boolean measured) {
     /** Any more is taken for the cost of rows that no node measures, such as their time on a slow link. */
     private static final double LONGEST_BARRIERS_SECONDS = 4;
+
+    /** With more, two epochs of a saturated node, a frozen peer and the replay no longer fit into the 10 s. */
+    private static final double ROOM_FOR_THE_BUSIEST = 2.5;
 
     /** What barriers have been seen to take at least, for an epoch that is not measured. Each waits for the slowest of the nodes. */
     private static final double BARRIER_SECONDS_A_NODE = 0.05;
@@ -28,14 +32,21 @@ record EpochCost(double seconds, double busySeconds, double workSeconds, boolean
             double rest = rest(seconds, BARRIER_SECONDS_A_NODE * Math.min(byNode.size(), MOST_NODES_COUNTED));
             return new EpochCost(seconds, rest, rest, false);
         }
-        double busy = Math.max(0, seconds - LONGEST_BARRIERS_SECONDS);
-        double work = busy;
-        for (Optional<EpochWork> node : byNode) {
-            double nodeBusy = seconds(node.orElseThrow().busy());
-            busy = Math.max(busy, nodeBusy);
-            work = Math.max(work, Math.max(seconds(node.orElseThrow().processor()), nodeBusy / 2));
-        }
-        return new EpochCost(seconds, busy, work, true);
+        double unexplained = Math.max(0, seconds - LONGEST_BARRIERS_SECONDS);
+        List<EpochWork> nodes = byNode.stream().map(Optional::orElseThrow).toList();
+        double busy =
+                nodes.stream().mapToDouble(node -> seconds(node.busy())).max().orElse(0);
+        double ordinary = nodes.stream()
+                .mapToDouble(node -> Math.max(seconds(node.processor()), seconds(node.busy()) / 2))
+                .sorted()
+                .limit(nodes.size() - nodes.size() / 4)
+                .max()
+                .orElse(0);
+        return new EpochCost(
+                seconds,
+                Math.max(unexplained, busy),
+                Math.max(unexplained, Math.max(ordinary, busy / ROOM_FOR_THE_BUSIEST)),
+                true);
     }
 
     /** What is left for some of its rows, if the others are thought to have taken so long. A wrong guess leaves them a quarter. */

@@ -54,7 +54,8 @@ public final class WriteWindow {
     /** The furthest that any generation has come. */
     private CommitPoint computed = CommitPoint.START;
 
-    private CommitPoint beforeRecovery = CommitPoint.START;
+    /** The ends of the epoch that the last generation left unfinished, and of the log at that time. */
+    private List<CommitPoint> replayEnds = List.of();
 
     /** A transaction may take several epochs. These are of all since the last that ended one. */
     private double endedWorkSeconds;
@@ -83,7 +84,7 @@ public final class WriteWindow {
         sinceCut = UnsavedWork.inUsualEpochs(size.total(), secondsFor(size));
         newest = point;
         computed = point;
-        beforeRecovery = point;
+        replayEnds = List.of(point);
     }
 
     public WindowFill fill(Duration now) {
@@ -165,7 +166,7 @@ public final class WriteWindow {
 
     /** The next one starts from the recorded checkpoint. */
     void generationEnded() {
-        beforeRecovery = newest;
+        replayEnds = running.isEmpty() ? List.of(newest) : List.of(taken, newest);
         while (!running.isEmpty()) {
             Write write = running.removeLast();
             runningRows.remove(write.size);
@@ -267,11 +268,10 @@ public final class WriteWindow {
         return untried.tablesBetween(from, to, newest.covers(to) ? List.of() : onTheirWay, now);
     }
 
-    /** Where an epoch from this point should end: no write waits for an untried one behind it, nor for those that a recovery let in. */
+    /** Where an epoch from this point should end: no write waits for an untried one behind it, nor in a replay for much younger ones. */
     Optional<CommitPoint> latestEndAfter(CommitPoint from) {
         return Stream.concat(
-                        untried.endBefore(from).stream(),
-                        Stream.of(beforeRecovery).filter(end -> !from.covers(end)))
+                        untried.endBefore(from).stream(), replayEnds.stream().filter(end -> !from.covers(end)))
                 .min(Comparator.naturalOrder());
     }
 
