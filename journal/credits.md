@@ -47,6 +47,11 @@ Change 11 on three nodes of one core, at 70% of the rate that each cluster had j
 **On a full node, writers' gain is the change's loss.** In the second row the coordinator's core had no idle time, and planning had to live on the floor. It now keeps its priority until epochs are late; what that gains
 by itself is not known. The last row misses the aim in the build's last seconds, when epochs keep both versions. They then took in 17,000 to 23,000 writes a second, with backfills at their floor. Admission does not count that time.
 
+## On forty machines
+In [that run](forty-machines-with-one-window.md) five robbed machines set the epochs' pace, and were up to 90% busy. Credits held little there: such a node's epoch kept about one of its four cores busy, so three counted as free.
+Holding it to the floor whenever others wait for it was considered, and not built. Those machines lost as much time to their neighbours without elastic work (45-49%) as with it (47%), and they were also the ones for which each
+stage of a backfill waited. Elastic work may still delay their epochs, through caches, the collector and the transport. That needs a run with real stolen time, with and without such a rule.
+
 ## Lines and constants
 | | Before | After |
 |---|--:|--:|

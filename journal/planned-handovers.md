@@ -109,8 +109,9 @@ for 15 s, unless another is away or slow. One run each; the client's own collect
 | Half first, for 10 s | 18,400 | 0.8 s for 16,000 | 76% | 2.6 |
 | For 15 s | 18,200 | | 78% | 2.2 |
 | The same, and a client without its collector | 29,400 | | 92% | 1.6 |
+| With two small epochs first, as below | 29,600 | 2.4 s for 16,000 | 62% | 2.5 |
 
-Only the second run was watched through its second handover, whose first large epoch took 2.0 s for 43,000 writes.
+So the aims of 70% and 2.5 s are met in some runs and missed in others, and that of 1 s in none. Only the second run was watched through its second handover, whose first large epoch took 2.0 s for 43,000 writes.
 
 A practice keeps its stores on the heap, so it begins with two small epochs, and stops before they could take a sixth of that. Seven small epochs used up most of its 15 s,
 as a cold one takes a second whatever its rows: it made 35,000 changes where it had made 100,000, and the lowest 10 s were 55%.
