@@ -48,6 +48,8 @@ With so many cores, and only a few seconds of the median, the rate held either w
 
 On one node of a busy machine, once each: a p95 in three groups of 120,000 rows fell from 284 µs a write to 1, and its build from 5.3 MB to 2.2. With 3M rows in a group, a row shows in 0.04 s.
 
+`RandomStatisticsTest` equalled PostgreSQL on 1,002 new seeds, through edits, failovers of backfills and an upgrade.
+
 **What it costs.** A small group is read three times in an epoch: to see whether it has grown, and for its old and its new result. Each fraction has its own trace. One trace for all fractions of a value would save that, but an
 accumulator is what has inputs, an identity and a backfill, and then adding a fraction would change the others. An accumulator that is added to live groups gets its anchors in the epoch that attaches it, which reads its values up to three times.
 

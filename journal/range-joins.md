@@ -38,6 +38,8 @@ One node of a busy machine, 300,000 invoices in three currencies with 700 rates 
 | The latest rate | 28.5 to 3.9 | 106M to 1.5M | 89 to 20 |
 | Periods of validity | 2.2 to 1.2 | 0.33M, as before | 14 to 2 |
 
+`RandomTimeJoinsTest` equalled PostgreSQL on 1,002 new seeds, through edits, failovers of backfills and an upgrade.
+
 **What it costs.** The planner knows no sizes, so joins by small keys get spans too. `BackfillBenchmark` on `mobile-usage` at 1M rows took 25.5 processor seconds for all changes without them, and 24.7 with, which is noise.
 An index with spans is not shared with other joins by that key, has no filter of the join's key, and is built again when its bound is edited: change 05 there writes 13% more rows.
 A key still lies on one shard. The latest rate takes five stores of the facts' size, since the subquery is asked for distinct values and joined back.

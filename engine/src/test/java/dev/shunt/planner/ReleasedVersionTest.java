@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.TableChange;
 import dev.shunt.codec.Codec;
+import dev.shunt.dataflow.Store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -53,6 +54,15 @@ class ReleasedVersionTest {
 
         assertThat(plan.next().dataflow().stores())
                 .hasSize(live.dataflow().stores().size() + 1);
+    }
+
+    @Test
+    void aFullRefreshMakesItsPercentileAnAccumulator() {
+        Plan plan = new Planner().plan(live, live.sources(), PlannerRig.FULL_REFRESH, FREE_NUMBER);
+
+        assertThat(plan.next().dataflow().stores())
+                .anyMatch(store -> store instanceof Store.Groups groups
+                        && groups.accumulators().getLast().percentile().isPresent());
     }
 
     private String text() {
