@@ -49,14 +49,14 @@ The same graph at a million rows, in seconds:
 
 | | First build | 01 | 04 | 06 | A change of the traffic, µs |
 |---|--:|--:|--:|--:|--:|
-| One build, planning for feature level 5 | 11.5 | 3.6 | 5.7 | 4.5 | 63-72 |
-| An earlier build, with stacks alone | 8.1 | 1.5 | 3.9 | 1.8 | 54-64 |
-| An earlier build, with short sessions too | 7.3 | 1.0 | 3.7 | 1.2 | 54-60 |
-| The first build, planning for level 6, with that level's other gains | 7.0 | 0.7 | 3.4 | 0.9 | 47-57 |
+| `0736a501`, planning for feature level 5 | 11.5 | 3.6 | 5.7 | 4.5 | 63-72 |
+| `454d0409`: stacks, and sort keys once | 8.1 | 1.5 | 3.9 | 1.8 | 54-64 |
+| `91a728bf`: short sessions too | 7.3 | 1.0 | 3.7 | 1.2 | 54-60 |
+| `0736a501`, planning for level 6, with that level's other gains | 7.0 | 0.7 | 3.4 | 0.9 | 47-57 |
 
 Storing sort keys once was not measured by itself. The five other changes have no stack to gain by. The 8 changes were not timed against DuckDB for this entry.
 
-A million rows under a running sum, the three steps of a session, and its groups. Before is `c1ad8fcb`:
+A million rows under a running sum, the three steps of a session, and its groups. Before is `c1ad8fcb`. The first column, and the reads of the second, were taken before the last work on pages:
 
 | Rows of a partition | 100 | 3,300 | 1,000,000 |
 |---|--:|--:|--:|
@@ -77,7 +77,7 @@ A million rows under a running sum, the three steps of a session, and its groups
 
 ## Wrong guesses
 - **I expected a new threshold to be patched.** The first plans did patch the sessions, as the old and the new count share a `COALESCE`. That read 697,000 rows and wrote 161,000, where
-  grouping anew takes 238,000 and 126,000. One gap more renumbers all later sessions of a line.
+  grouping anew takes 238,000 and 126,000. One gap more renumbers all later sessions of a line. The choice between the two is now made from samples.
 - **I took a call that is added in place to be free,** and its first write to be no worse than attaching a backfill. But a backfill makes its pages in the background, and a write is charged to the
   live store, which the guard could set aside. Hence the check at admission.
 - **Reading each moment by itself** touched 460 to 1,258 rows for one insert, against a limit of 250. The two now share the stored rows that either has read.
