@@ -25,7 +25,7 @@ cost. Slow barriers made rows seem dear, so fewer were let in, which did not sho
 | The rows that memory allows in an epoch set a least price | Work then seemed owed where there was none. Memory now limits only the epochs |
 | A replay of 1.2 s, as before | 10.1 s in `FailoverAtFullRateTest`. The old control passed because its price could not fall below 10 ms there, where rows cost 9 |
 | 1.8 times that in a recovery | The writes that it let in took 10.25 s |
-| The replay ends at the log's end when the generation starts | Writes from before the fault then waited for those that the recovery had let in: 12.3 s. It now ends where the log was when the last generation ended |
+| The replay ends at the log's end when the generation starts | Writes from before the fault then waited for those that the recovery had let in: 12.3 s. It now ends, at the latest, where the log was when the last generation ended |
 | All of an epoch's time counts as work at level 5 | Safe, but twelve simulated machines gave writers 1% of their rate |
 | Workers report to a coordinator of their own release, even at level 5 | It would be exact in a held upgrade, but sends what that level may not have. Not built |
 | An epoch is stalled from 4 s | Seed 2 of twelve machines had 92% in its worst 10 s, and 97% with 4.5 s |
@@ -94,7 +94,7 @@ Now only the node at the upper quartile gets that room, and the busiest gets 2.5
 ## Lines and constants
 | | Before | After |
 |---|--:|--:|
-| The controls: `Pace`, `LagWindow`, `ReplayDebt`, `FixedCost` and `PartSize`, and what replaces them | 594 lines, 26 constants | 944, 29 |
+| The controls: `Pace`, `LagWindow`, `ReplayDebt`, `FixedCost` and `PartSize`, and what replaces them | 594 lines, 26 constants | 955, 30 |
 | `EpochDriver` and `WriteIntake`, with their decisions | 1,174, 13 | 1,336, 12 |
 | Measuring, on the workers | | 120, 1 |
 
