@@ -41,6 +41,9 @@ final class RealRows {
     /** Of one table, so that a {@link PlainEvaluation} can hold them. */
     private static final long MOST_LONG_BYTES = 512 << 10;
 
+    /** From one end of a table, all of whose rows may be long. */
+    private static final long MOST_BYTES_READ = 16 << 20;
+
     /** So that a small table of codes keeps all its rows in use. */
     private static final int FEWEST_PARTNERS = 50;
 
@@ -87,17 +90,30 @@ final class RealRows {
         for (ShardWork.Order end : List.of(ShardWork.Order.DESCENDING, ShardWork.Order.ASCENDING)) {
             try (RowCursor cursor = snapshot.scan(flow, List.of(), new ShardWork(first, end, 0))
                     .orElseGet(() -> snapshot.scan(flow, List.of()))) {
-                long bytes = 0;
-                int most = found.size() + ofAShard * snapshot.shardCount();
-                for (Object[] row = cursor.next();
-                        row != null && found.size() < most && 2 * bytes < MOST_LONG_BYTES;
-                        row = cursor.next()) {
-                    bytes += LongValues.bytesIn(row);
-                    found.add(slotsOf(row, table));
-                }
+                someOf(cursor, ofAShard * snapshot.shardCount()).forEach(row -> found.add(slotsOf(row, table)));
             }
         }
         return new Sample(table, List.copyOf(byKey(table, found).values()));
+    }
+
+    /** Of the first so many rows, those whose long values there is room for. */
+    private static List<Object[]> someOf(RowCursor cursor, int most) {
+        var kept = new ArrayList<Object[]>();
+        long keptBytes = 0;
+        long readBytes = 0;
+        for (int read = 0; read < most && readBytes < MOST_BYTES_READ; read++) {
+            Object[] row = cursor.next();
+            if (row == null) {
+                break;
+            }
+            long bytes = LongValues.bytesIn(row);
+            readBytes += bytes;
+            if (2 * (keptBytes + bytes) <= MOST_LONG_BYTES) {
+                keptBytes += bytes;
+                kept.add(row);
+            }
+        }
+        return kept;
     }
 
     private static Object[] slotsOf(Object[] row, Catalog.Writable table) {

@@ -28,7 +28,7 @@ class SampleCheckTest {
     private static final String TABLES = """
             CREATE TABLE orders (id INT PRIMARY KEY, shop INT, amount INT, rebate INT);
             CREATE TABLE payments (id INT PRIMARY KEY, order_id INT, paid INT);
-            CREATE TABLE claims (id INT PRIMARY KEY, order_id INT);
+            CREATE TABLE claims (id INT PRIMARY KEY, order_id INT, story TEXT);
             """;
     private static final int ROWS = 100_000;
 
@@ -58,7 +58,8 @@ class SampleCheckTest {
             id, random.nextLong(8), random.nextLong(1_000), id % 9 == 0 ? null : random.nextLong(-5, 40)
         });
         write("payments", id -> new Object[] {id, random.nextLong(ROWS), random.nextLong(1_000)});
-        write("claims", id -> new Object[] {id, random.nextLong(ROWS)});
+        write("claims", id ->
+                new Object[] {id, random.nextLong(ROWS), id < 12 || id >= ROWS - 12 ? "x".repeat(600_000) : ""});
     }
 
     private static void write(String name, LongFunction<Object[]> row) {
@@ -123,6 +124,12 @@ class SampleCheckTest {
                         plan(
                                 tables,
                                 "SELECT o.id FROM orders o JOIN payments p ON p.order_id = o.id GROUP BY o.id HAVING count(*) > 30")));
+    }
+
+    @Test
+    void longRowsAtTheEndsOfATableAreSkipped() {
+        comparesTheView(
+                check(tables, plan(tables, "SELECT order_id, count(*) FROM claims WHERE story = '' GROUP BY 1")));
     }
 
     @Test

@@ -42,7 +42,7 @@ public record Timeline(List<Span> spans) {
      * The backfills that one epoch started.
      *
      * @param views the first few of those that they are for
-     * @param rowsRead that they scanned. A row that they share counts for each, and one that a patch above passes down for none
+     * @param rowsRead that they scanned. Those that a patch above passes down are left out
      * @param coreMillis their processor time, on all nodes
      * @param slowestNode the one whose threads spent longest on them, waits for a core or a disk included. Absent if none has told
      * @param slowestMillis that time, of all its threads together

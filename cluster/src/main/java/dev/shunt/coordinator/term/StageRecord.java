@@ -27,7 +27,10 @@ final class StageRecord {
 
     private final Set<String> views = new LinkedHashSet<>();
     private final Map<NodeId, Effort> efforts = new TreeMap<>();
-    private final Map<ScanId, Long> rowsRead = new HashMap<>();
+
+    /** By fill, as the history counts them: one scan is reported for each store that shares it. */
+    private final Map<Integer, Long> rowsRead = new HashMap<>();
+
     private int backfills;
     private long endMillis;
 
@@ -47,7 +50,7 @@ final class StageRecord {
     }
 
     void read(ScanId scan, long rows) {
-        rowsRead.merge(scan, rows, Math::max);
+        rowsRead.merge(scan.fill(), rows, Math::max);
     }
 
     /** It has lasted until now, unless all its backfills were computed already. */
