@@ -60,4 +60,5 @@ a copy that replaces its family takes their place.
 - The half of a `FULL JOIN` that starts from the other side takes a seventh of change 06, to find 6% of its rows. For totals it could be all of that side, less the matches that the first half sees anyway.
 - A new column is still no further part of an index or a ranking, so `rivers` 01 writes both again.
 - A difference through lookups is one piece on each shard.
-- Estimates still price a patch's fill as a scan of all facts.
+- Estimates still price a patch's fill as a scan of all facts. And one store that is built anew beside the forks turns their shared scan into a full one: when the
+  [choice of forks](fork-then-compare.md) took a sample's noise for a check's rows, change 05 read 18M. `ForkChoiceTest` now holds that case.

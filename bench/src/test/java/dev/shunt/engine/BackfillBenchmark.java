@@ -3,9 +3,11 @@ package dev.shunt.engine;
 import com.sun.management.ThreadMXBean;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.engine.build.BuildStatus;
+import dev.shunt.estimate.EstimateRig;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
+import dev.shunt.planner.Precautions;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.workload.DrawnWrites;
 import dev.shunt.workload.Workload;
@@ -17,6 +19,7 @@ import java.util.Optional;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.function.Function;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Gatherers;
 
@@ -61,7 +64,10 @@ final class BackfillBenchmark {
                 double seconds = 0;
                 for (Workload.Change change : workload.changes()) {
                     leaveSmallRuns(rig, storage, writes);
-                    plan = planner.plan(plan.next(), change.graph(), OPTIONS, plan.nextFreeNumber());
+                    Plan live = plan;
+                    Function<Precautions, Plan> planning = precautions -> planner.taking(precautions)
+                            .plan(live.next(), change.graph(), OPTIONS, live.nextFreeNumber());
+                    plan = EstimateRig.withForksChosen(rig, live.next(), planning.apply(Precautions.NONE), planning);
                     seconds += apply(change.name(), rig, storage, writes);
                 }
                 System.out.printf("%-40s%6.2f s%n", "all changes", seconds);

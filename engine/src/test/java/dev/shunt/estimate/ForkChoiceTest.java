@@ -33,6 +33,32 @@ class ForkChoiceTest {
         }
     }
 
+    /** Building even one of them would turn the scan that they share into one of all loans. */
+    @Test
+    void forksStayWhereFewRowsOfADimensionLeadToTheirDifference() {
+        String tables = """
+                CREATE TABLE loans (id BIGINT PRIMARY KEY, member BIGINT, book BIGINT, fee BIGINT);
+                CREATE TABLE members (id BIGINT PRIMARY KEY, town BIGINT, kind BIGINT);
+                CREATE TABLE books (id BIGINT PRIMARY KEY, shelf BIGINT);
+                """;
+        String views = tables + """
+                CREATE VIEW lent AS
+                  SELECT l.*, town, shelf FROM loans l JOIN members m ON m.id = member JOIN books b ON b.id = book WHERE kind >= %d;
+                CREATE VIEW by_town AS SELECT town, sum(fee / (shelf + 1)) AS share FROM lent GROUP BY 1;
+                CREATE VIEW by_shelf AS SELECT shelf, sum(fee * town) AS fees FROM lent GROUP BY 1;
+                """;
+        try (var rig = new EstimateRig(tables)) {
+            rig.load("loans", ROWS, id -> new Object[] {id, id * 7919 % (ROWS / 2), id * 31 % (ROWS / 2), id % 13});
+            rig.load("members", ROWS / 2, id -> new Object[] {id, id % 7, id % 101});
+            rig.load("books", ROWS / 2, id -> new Object[] {id, id % 11});
+            rig.migrate(rig.plan(views.formatted(0)));
+            Plan plan = rig.plan(views.formatted(1));
+
+            assertThat(plan.transition().forks()).isGreaterThan(2);
+            assertThat(rig.forkChoice(plan)).isEqualTo(ForkChoice.ALL_FORKS);
+        }
+    }
+
     /** One late loan more moves all of a member's later loans into other runs. */
     @Test
     void aWindowOverRenumberedRunsIsBuiltAnewBelowAFork() {
