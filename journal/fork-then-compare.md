@@ -14,7 +14,9 @@ A fork ends as the sum of its new edges, whatever the old ones meant. So any pai
 `Predecessors` pairs stores by view, shape and the **provenance** of their keys, which is the base columns whose values reach them. Columns and accumulators are paired in the same way.
 `ForkChoice` then follows the samples, and admission plans again without the forks in which most rows differ.
 
-Gone are `Resemblance`, the rule for renumbered windows, the rule for lookups of replaced groups, and the comparison of outlines in `Predecessor`.
+Gone are `Resemblance`, the rule for renumbered windows, and the comparison of outlines in `Predecessor`.
+We also deleted the rule against patching a reader whose looked-up groups are built anew, and had to restore it: a view whose store always failed could no longer be redefined.
+Nor is a new formula over the time compared: the estimate took the fork to change as seldom as its origin, and admitted a view that cannot be kept fresh.
 
 ## Stores that edits build
 We do not have those histories, so `HardGraph` draws graphs like them: chains of CTEs, wide unions, rankings, and joins of up to ten sides without keys. At 500 views it has 3,167 stores, where the largest real graph had 3,127.

@@ -1,6 +1,7 @@
 package dev.shunt.planner.reuse;
 
 import dev.shunt.algebra.JoinKind;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
@@ -10,6 +11,7 @@ import dev.shunt.planner.form.TypeFacts;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.LookupTree;
+import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Truth;
 import dev.shunt.value.Type;
@@ -17,6 +19,9 @@ import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * One new edge minus an old one that reads the same stores, or what they are forks of.
@@ -34,6 +39,9 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
             return new Proof.Unproven<>("its rows are repeated another number of times");
         }
         Edge moved = LookupTree.trimmed(old);
+        if (looksUpReplacement(moved, wanted, reuse)) {
+            return new Proof.Unproven<>(Patch.OTHER_INPUTS);
+        }
         var changes = new ArrayList<Expression>();
         for (int i = 0; i < edge.columns().size(); i++) {
             Expression before = old.columns().get(i);
@@ -43,6 +51,7 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
                 if (!onlyRematched
                         && (i >= changeable
                                 || !reuse.mayUse(Shortcut.RECOMPUTE)
+                                || reuse.followsClock(edge, after)
                                 || TypeFacts.family(before.type()) != TypeFacts.family(after.type()))) {
                     return new Proof.Unproven<>("a key or a stored column has a new formula");
                 }
@@ -93,6 +102,22 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
         return edge.input()
                 .map(reuse::original, _ -> Expression.TRUE)
                 .equals(old.input().map(reuse::original, _ -> Expression.TRUE));
+    }
+
+    /** Whether groups are built anew in place of some that the old edge looks up. Any row may then differ, and the old groups may be why the view is redefined. */
+    private static boolean looksUpReplacement(Edge old, Edge edge, ReuseState reuse) {
+        List<StoreId> now = edge.input().stores();
+        Set<String> losing = old.input().stores().stream()
+                .filter(store -> !now.contains(store))
+                .flatMap(store -> Stream.ofNullable(reuse.labels().get(store)))
+                .filter(label -> label.grouped().isPresent())
+                .map(Label::view)
+                .collect(Collectors.toSet());
+        return !losing.isEmpty()
+                && now.stream()
+                        .flatMap(store -> Stream.ofNullable(
+                                reuse.steps().get(Part.first(reuse.circuit().store(store)))))
+                        .anyMatch(step -> step.method() == BuildStep.Method.BUILD && losing.contains(step.view()));
     }
 
     /** Whether the first filter says that a part of the second fails, as an anti join does of a semi join. */

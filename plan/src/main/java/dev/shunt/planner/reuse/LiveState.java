@@ -1,5 +1,6 @@
 package dev.shunt.planner.reuse;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
@@ -371,6 +372,11 @@ public final class LiveState implements Precedent {
         return labelsBehind(view).stream()
                 .filter(label -> store(label) instanceof Store.Groups)
                 .toList();
+    }
+
+    Optional<StoreId> clock() {
+        return Optional.ofNullable(catalog.tables().get(ClockTables.TICKS))
+                .map(ticks -> ticks.store().id());
     }
 
     boolean hasView(String view) {

@@ -15,7 +15,8 @@ final class RecomputeGroups implements ReuseRule<WantedGroups> {
         Optional<Store.Derived> old = wanted.predecessors().all().stream()
                 .filter(store -> !store.keyColumns().isEmpty() && wanted.reuse().mayRecompute(wanted.design(), store))
                 .findFirst()
-                .filter(_ -> !wanted.canRollUp());
+                .filter(_ -> !wanted.canRollUp()
+                        && !wanted.reuse().followsClock(wanted.edges().getFirst()));
         return Proof.of(old, "no other state reads live groups with its keys")
                 .map(store -> () -> new GroupAssembly(wanted).fork((Store.Groups) store));
     }

@@ -17,7 +17,8 @@ final class RecomputeRows implements ReuseRule<WantedRows> {
     public Proof<Candidate> consider(WantedRows wanted) {
         return Proof.of(
                 wanted.predecessors().all().stream()
-                        .filter(store -> wanted.reuse().mayRecompute(wanted.design(), store))
+                        .filter(store -> wanted.reuse().mayRecompute(wanted.design(), store)
+                                && !wanted.reuse().followsClock(wanted.edges()))
                         .flatMap(store -> into(store, wanted).stream())
                         .findFirst(),
                 "no other state reads live rows with its keys and columns");

@@ -2,8 +2,10 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
 import dev.shunt.planner.form.TypeFacts;
 import dev.shunt.planner.layout.Design;
+import dev.shunt.planner.layout.Provenance;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
@@ -183,6 +185,19 @@ final class ReuseState {
     /** Another view's store that only happens to be freed has no reason to hold nearly the same rows under other formulas. */
     boolean mayCompareFormulas(Design design, Store.Derived old) {
         return live.serves(old.id(), design.view());
+    }
+
+    /** A fork is estimated to change as often as its origin does, which another formula over the time need not. */
+    boolean followsClock(Edge edge, Expression value) {
+        return live.clock()
+                .filter(clock -> tracer.of(edge, value).origins().stream()
+                        .anyMatch(origin -> origin instanceof Provenance.Origin.Column column
+                                && column.table().equals(clock)))
+                .isPresent();
+    }
+
+    boolean followsClock(List<Edge> edges) {
+        return edges.stream().anyMatch(edge -> edge.columns().stream().anyMatch(value -> followsClock(edge, value)));
     }
 
     boolean mayRecompute(Design design, Store.Derived old) {
