@@ -28,9 +28,9 @@ The counts are for 22 edits of 11 kinds near the roots of two graphs of 48 views
 | Pairing by provenance, and new formulas compared | 723 | 385 | 2,177 |
 | Keys of indexes in their live order | 474 | 281 | 2,428 |
 | Joins in their live order | 391 | 251 | 2,537 |
-| As landed, with the day's other changes | 414 | 270 | 2,500 |
+| As landed, with the day's other changes | 424 | 262 | 2,493 |
 
-In the graph of 500 views, one new formula for a key built 667, and now 80. The same factors would leave 1,100 to 1,700 of the 9,092, so the goal of 1,000 is not shown.
+In the graph of 500 views, one new formula for a key built 667, and now 81. The same factors would leave 1,100 to 1,800 of the 9,092, so the goal of 1,000 is not shown.
 
 What is left:
 - **Another width.** Rankings and indexes store the columns beneath a formula. If a new formula reads one more, each store that carries it is built again, down to the next groups. This is most of it.
@@ -83,7 +83,7 @@ An edit near the root of the 500 views, warm, in seconds of one thread on a busy
 | | A filter | A formula for a key |
 |---|--:|--:|
 | `c1ad8fcb` (wall clock) | 16-25 | 29-31 |
-| Now | 6.5-7.6 | 9.2-10.2 |
+| Now | 6.5-7.6 | 9.2-11.3 |
 
 Of the first, 46% proved again that a join's key is not NULL, for each candidate. The rest of the gain is from not searching for a join that is live, and from remembering proofs and snowflakes. We did not time these apart.
 Laying out is still 59%, and placing 35%, which is done twice if a fork turns out to have no patched reader. All views that share a table with the edit are still laid out, and usually twice.
