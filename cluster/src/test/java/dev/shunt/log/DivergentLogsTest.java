@@ -35,6 +35,9 @@ class DivergentLogsTest {
         try (var rig = new LogRig(folder, 5, 5)) {
             rig.writeLittle();
             rig.lead(0, 0, 1, 2, 3, 4);
+            // The copy must have the new leader's first entry, or the node could never be trusted without hearing from it.
+            rig.writeLittle();
+            rig.assertHealthy(0, 1, 2, 3, 4);
             copyDisks(rig, 1);
             CompletableFuture<Void> toTheThird = rig.holdAppends(0, 2);
             var _ = rig.holdAppends(0, 3);
