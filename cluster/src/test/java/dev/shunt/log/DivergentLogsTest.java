@@ -35,7 +35,7 @@ class DivergentLogsTest {
         try (var rig = new LogRig(folder, 5, 5)) {
             rig.writeLittle();
             rig.lead(0, 0, 1, 2, 3, 4);
-            // The copy must have the new leader's first entry, or the node could never be trusted without hearing from it.
+            // Cut off, the node is trusted only if the copy has the new leader's first entry.
             rig.writeLittle();
             rig.assertHealthy(0, 1, 2, 3, 4);
             copyDisks(rig, 1);
