@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.Budget;
 import dev.shunt.planner.Plan;
 import java.util.Optional;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -39,6 +40,33 @@ class LargeKeysTest {
         loadWithARareKey(0L, 100);
 
         assertFits(with(PAIRS.formatted(join)));
+    }
+
+    /** A row with several stored versions can be drawn for each of them, which is no sign that the groups are few. */
+    @Test
+    void aRareKeyWhileRowsAreWrittenAgain() {
+        rig.lookAsCloselyAsANode();
+        rig.load("scans", 20_000, id -> scanOfRound(id, 0));
+        Plan plan = rig.plan(with("""
+                SELECT a.id % 9973 AS one, b.id % 9973 AS other, count(*)
+                FROM scans a JOIN scans b USING (depot) WHERE a.kg > 0 AND b.kg > 0 GROUP BY 1, 2"""));
+
+        for (int round = 1; round <= 30; round++) {
+            long written = round;
+            rig.engine()
+                    .write(
+                            rig.live().dataflow(),
+                            LongStream.range(200 * written, 200 * (written + 1))
+                                    .mapToObj(id -> rig.upsert("scans", scanOfRound(id, written)))
+                                    .toList());
+
+            assertThat(estimate(plan)).as("after %d rounds", round).isBetween(10_000L, 25_000L);
+        }
+    }
+
+    private static Object[] scanOfRound(long id, long round) {
+        boolean rare = id / 100 == 77;
+        return new Object[] {id, rare ? 0L : id + 1, round, rare || id % 41 == 0 ? 1L : 0L};
     }
 
     @Test

@@ -9,8 +9,10 @@ import dev.shunt.value.LongValues;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.Supervision;
 import java.math.BigDecimal;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.List;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
@@ -37,21 +39,32 @@ public record Sample(List<Row> rows, double size) {
         this(rows, weightOf(rows));
     }
 
-    /** A row that was drawn before its store gained columns gets values for those. */
+    /**
+     * A row that was drawn before its store gained columns gets values for those. One of a table or of groups that was drawn for
+     * several of its stored versions is kept once, with all their weight, or its values would seem to repeat.
+     */
     public static Sample of(Store store, Store drawnFrom, List<SampledRows> runs) {
         UnaryOperator<Object[]> reshaping = drawnFrom instanceof Store.Ranking old
                         && store instanceof Store.Ranking next
                         && next.stack().isPresent()
                 ? StandInResults.beyond(old.stack().orElseThrow(), next.stack().get())
                 : row -> reshaped(row, drawnFrom, store);
+        boolean rowsDiffer = drawnFrom instanceof Store.Table || drawnFrom instanceof Store.Groups;
         var rows = new ArrayList<Row>();
+        var places = new HashMap<ByteBuffer, Integer>();
         for (SampledRows run : runs) {
             int first = rows.size();
             for (byte[] row : run.encoded()) {
-                rows.add(new Row(
-                        reshaping.apply(RowCodec.decode(row)),
-                        run.weight(),
-                        run.weight() == 1 || run.encoded().size() > Sampler.NEIGHBOURS ? rows.size() : first));
+                Integer place = rowsDiffer ? places.putIfAbsent(ByteBuffer.wrap(row), rows.size()) : null;
+                if (place != null) {
+                    Row same = rows.get(place);
+                    rows.set(place, new Row(same.values, same.weight + run.weight(), same.run));
+                } else {
+                    rows.add(new Row(
+                            reshaping.apply(RowCodec.decode(row)),
+                            run.weight(),
+                            run.weight() == 1 || run.encoded().size() > Sampler.NEIGHBOURS ? rows.size() : first));
+                }
             }
         }
         return new Sample(rows);
