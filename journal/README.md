@@ -11,7 +11,7 @@ To see why Shunt is as it is, start with [one log](one-log-for-all-writes.md), [
 The rest are by subject. An entry that later work has overtaken says so under its title.
 
 ## Testing and measuring
-- [What the changes since `f18330ba` gain and cost, and what waits on branches](gains-since-f18330ba.md)
+- [What the changes since `f18330ba` gain and cost](gains-since-f18330ba.md)
 - [Guarding a change's cost by its counts, and each change's least work](counting-rows.md)
 - [The baseline](baseline.md)
 - [Auditing the promises from outside](promise-audit.md)
@@ -28,6 +28,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [The tests that changed with the engine](tests-after-the-new-engine.md)
 - [Benchmarks of the earlier engine](earlier-benchmarks.md)
 - [The new engine on forty machines](forty-machines-new-engine.md)
+- [Forty machines, with one write window and credits](forty-machines-with-one-window.md)
 - [A stand-in for forty machines](forty-machines-in-simulation.md)
 
 ## What we build on

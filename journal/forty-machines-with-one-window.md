@@ -43,3 +43,7 @@ We ran the traffic twice more on the same cluster, without a change, and after t
 4. **Large merges took 26-37% of a sound node's work** in the 30 s after the first build, when the robbed machines were 76-87% busy. That they caused the low rate then is likely, and was not shown.
 
 **Wrong guesses.** The simulation gave every row the same price on every node, so it knew no hot store, and no work that stays when the rows are fewer. And we expected page faults, as a node's files are twice its cache: there were at most 8 a second.
+
+## Changed since, and not run on real machines
+- A top-N that was only retained for `revert` had lost its limit, and so kept pages of all its rows. That is probably item 3. It cannot explain the 30 s before the first change.
+- [The window](write-window.md) asked for room for four times slower cores even of the node that was slow already. In a simulation of that, the rate rose from 33-76% to 98-100%.

@@ -15,8 +15,32 @@ Five nodes on a quiet machine of 32 cores, three runs of each commit, in turn. S
 - **Not in these figures:** the copies of sought rows, and the bounded check of the views that they reach, which [an independent test](bugs/test-of-speed-steps.md) showed to be needed. Both give some of the gain back.
 - Both workloads were used in building the two steps. No other graph was timed.
 
-## Not merged
-| Branch | What it has | Why it waits |
+## Two first attempts, whose code is lost
+Both stayed on branches, which were not kept. They were designed again, as [the write window](write-window.md) and as accumulators.
+
+| Branch | What it has | Why it waited |
 |---|---|---|
 | `wip/write-window` (`efa5d8d7`) | One write window. In [the simulated forty machines](forty-machines-in-simulation.md) the lowest 10 s go from 4% of the rate to 99.9%; the window alone gives 67% | One noisy run was slower than `f18330ba`, and [one of its tests is looser](bugs/test-of-speed-steps.md) than the one that it replaces |
 | `wip/percentiles` (`094922d1`) | A percentile is found from a stored bookmark. One write to a group of 3M rows shows in 0.04 s, and not 0.95 | A row still costs 190 µs, against 324 before and a bound of 80. It adds stored bytes, which we would rather change only once |
+
+## Differences, events, the window and credits
+[The benchmarks](../docs/benchmarks.md#results) have these runs. The steps were timed only together; each one's own entry has its gain by itself, mostly in rows or processor seconds.
+
+| Median of three, s | `f18330ba` | Now | The changes that fell most |
+|---|--:|--:|---|
+| `parcels`, 20M rows | 22.0 | 17.2 | 05, from 5.3 to 2.5. It was 3.2 at `bc380320` |
+| `mobile-usage`, 10M | 46.3 | 18.1 | 04, from 17.7 to 4.7; 06, from 7.7 to 2.2; 01, from 6.0 to 1.4 |
+| `storefront`, 3M | 90.6, with 79% of the rate | 10.8 | 08, from 30.7 to 1.0; 06, from 14.3 to 1.3 |
+
+- **`storefront` was written before these steps landed, and none was tuned on it.** But it was written with their issues in mind: it has a union, sessions, a range join and percentiles. Its percentiles, from change 04 on, probably explain much of `f18330ba`'s time.
+- **Worse:** `storefront` 02 takes 1.95 s against 1.5, and `parcels` 07 0.66 against 0.52. `mobile-usage` 08 has not moved, at eleven times DuckDB's.
+- **`mobile-usage`'s steady cores** are 6.2 against 7.0, after 15 s to settle. We did not repeat the run above that showed them worse.
+- **`parcels` gained little on one machine.** Changes 06 and 11 are full passes through a dozen lookups, and the other ten take 0.3 to 2.5 s, of which much is fixed.
+- **Not timed:** `larkspur`, `nexmark`, and anything at 100M rows.
+
+### Leads that nobody has followed
+- Small backfills wait behind longer chains. On forty machines one of 0.15 core-seconds lasted 46 s.
+- By reading, admission is told only of writers in the queue, and not of those whose answers are withheld. It may then take a busy cluster for an idle one.
+- By reading, a proxy that rejects most voters' connections could set off an early election against a live leader.
+- With other seeds, `OverrunTest` logged `SetAsideStores` twice.
+- `AdmissionIT.countsThePairsOfARareKey` can fail high: 3 of 400 layouts of runs gave an estimate over its limit.
