@@ -1228,3 +1228,10 @@ Each run was beside other work, at a load of 60 to 87. In none was an answer wro
 | 5 | Stopped by hand after three faults had found no loan. The weak node seems to have led no shard, as leaders still moved by speed |
 | 5 | Without that, three of six faults found no loan, and all that was judged held. Leaders then came to judge their backlog [by their real pace](pieces-on-any-replica.md), and the scenario's rows were made costlier |
 | 6 | All six faults met a loan, and every promise held. The worst lag was 4.5 s, and the worst wait to write 4.1 s |
+
+## 2027-01-10: all of it at 12bd7584
+Seed 27183, seven at a time beside other tests, at a load of up to 149. **50 of 52 held.** No answer was wrong, and no write was lost. None was run again.
+`busy_link` broke P49, as a capped node was called slow after 7.1 s and not within 6. One of the six faults of `borrowers` missed its moment. [An independent test](bugs/test-of-differences-and-events.md) traced both.
+One change of behaviour came later: a sample keeps a row once, which moves estimates.
+
+(cq) was probably the judge's mistake. That ranking has a second backfill, for the check of its overflow. We saw that in its plan, did not replay the run, and left the judge as it is.

@@ -320,3 +320,4 @@ Each file says what its fix cost, and what it left. The tables above list the re
 - [A new column stopped a source whose records had expired (Q2), and a refusal left its fill out (J2)](new-column-of-a-source.md)
 - [A revert emptied a view after a split, and what else a test of the fixes of sources found](test-of-source-fixes.md)
 - [A test of the speed steps: sought rows hid mistakes, and a limit of the write window moved](test-of-speed-steps.md)
+- [A test of the promises and the changed tests: a check passed its time limit, and warm-ups stop early](test-of-differences-and-events.md)
