@@ -1235,3 +1235,10 @@ Seed 27183, seven at a time beside other tests, at a load of up to 149. **50 of 
 One change of behaviour came later: a sample keeps a row once, which moves estimates.
 
 (cq) was probably the judge's mistake. That ranking has a second backfill, for the check of its overflow. We saw that in its plan, did not replay the run, and left the judge as it is.
+
+That check has none of the new stores, so two more were made at the same commit.
+
+- **The referee with `--faults`** gave 0 wrong on `storefront` and on `mobile-usage`. Four changes were "short", as their plans were dearer than their `change.json` allows: `storefront` 01 to 03, and `mobile-usage` 05, which is green.
+  Three earlier runs gave no verdict: we had given one's port to another cluster, and cut two off at 200 s.
+- **A rolling upgrade from `f18330ba`,** on three nodes with 60,000 rows of each of those graphs. Two changes ran on the old release, one with one new node, one with two, and four at level 6.
+  After each of the last six, and a `DELETE`, `verify` found every view right. No traffic ran while nodes were changed.
