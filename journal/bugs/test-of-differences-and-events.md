@@ -46,3 +46,7 @@ The other five faults of `borrowers` each hit a follower in mid-loan: its log ha
 | `LagWindowTest` | Both cases are in `WriteWindowTest` |
 | `DivergentLogsTest`, at `ed0a9f67` | One more write before a disk is copied, and the same assertions |
 | The other tests that lost lines | New signatures, or wider inputs. Golden plans and row counts were not reviewed |
+
+## Afterwards
+`SourceSplitIT.aTopicThatKafkaLacksIsNotAdded` failed once. It applied its change while the broker was still starting, and the question for the topic gave up after 5 s, so the table was added, as for any origin that cannot be asked.
+It now waits for the broker first, with the same assertions. Whoever read the failure also changed the test.

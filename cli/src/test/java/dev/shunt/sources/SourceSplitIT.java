@@ -176,6 +176,8 @@ class SourceSplitIT {
     @Test
     void aTopicThatKafkaLacksIsNotAdded(@TempDir Path logs) throws Exception {
         try (var broker = new KafkaBroker(logs)) {
+            // Returns once the broker serves. One that cannot be asked is no reason to refuse.
+            broker.createTopic("another", 1);
             var sources = new HashMap<>(shop("users"));
             sources.put("crm", SourceRig.topic(broker, "profiles", SourceSpec.Format.JSON, Optional.empty()));
 
