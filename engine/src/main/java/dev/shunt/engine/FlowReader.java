@@ -2,6 +2,7 @@ package dev.shunt.engine;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
@@ -9,6 +10,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
+import dev.shunt.operator.FilterBounds;
 import dev.shunt.operator.Sequence;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.storage.StateReader;
@@ -36,6 +38,7 @@ public final class FlowReader {
     private final ScannedRows scanned;
     private final int rowsBeforeBatches;
     private final Evaluator filter;
+    private final ValueBounds bounds;
     private final Evaluator copies;
     private final Evaluator[] columns;
     private final BitSet inputs;
@@ -50,6 +53,7 @@ public final class FlowReader {
         this.scanned = scanned;
         this.rowsBeforeBatches = rowsBeforeBatches;
         filter = Evaluator.lenient(flow.filter());
+        bounds = FilterBounds.of(flow.filter());
         copies = Evaluator.lenient(flow.copies());
         columns = compiled.formulasOf(flow);
         inputs = compiled.columns();
@@ -109,7 +113,7 @@ public final class FlowReader {
         private long copiesLeft;
 
         Rows(StoreRows source, List<PositionRange> ranges) {
-            batches = Sequence.of(List.of(ranges), all -> source.read(all, inputs, work));
+            batches = Sequence.of(List.of(ranges), all -> source.within(bounds).read(all, inputs, work));
         }
 
         @Override

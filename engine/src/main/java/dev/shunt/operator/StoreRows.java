@@ -4,6 +4,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
@@ -61,6 +62,11 @@ public interface StoreRows {
     /** Like {@link #lookup}, but of each key it gives either all rows, or exactly the first {@code limit}. */
     default KeyedCursor lookupFirst(Keys keys, int limit, BitSet columns, WorkContext work) {
         return lookup(keys, columns, work);
+    }
+
+    /** The same rows, but {@link #read} may leave out any that are outside some bounds. It does if they lie together, as those of one day do. */
+    default StoreRows within(ValueBounds bounds) {
+        return this;
     }
 
     /** As {@link Trace#split}. With a {@code keyWidth} beyond that of the store's key, it may cut among the rows of one key. */

@@ -4,6 +4,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.work.WorkContext;
@@ -17,6 +18,9 @@ import java.util.List;
  * same position in all runs. Between steps it keeps only positions.
  */
 final class RangeCursor implements BatchCursor {
+    /** For a range that may be short. */
+    static final int FIRST_ROWS = 32;
+
     private static final int GROWTH = 8;
 
     /** Even a small run gives a step some rows, unless those of all runs would take more than this once they are decoded. */
@@ -38,6 +42,11 @@ final class RangeCursor implements BatchCursor {
     /** For each of many runs, a position before which it has no more rows, or null. Runs that follow each other then cost a step nothing. */
     private final byte[][] nextPositions;
 
+    private ValueBounds bounds = ValueBounds.NONE;
+
+    /** Made once the steps have grown, so a short range does without. */
+    private Skipper skipper;
+
     private int stepRows;
     private BatchCursor ready = () -> null;
 
@@ -56,6 +65,13 @@ final class RangeCursor implements BatchCursor {
         stepRows = Math.min(firstRows, work.sizes().batchRows());
     }
 
+    /** Lets it pass over rows outside these bounds. It comes before the first step. */
+    RangeCursor within(ValueBounds wanted) {
+        int firstTotal = trace.shape().width() - trace.shape().totals();
+        bounds = wanted.on(column -> column < firstTotal, column -> column);
+        return this;
+    }
+
     @Override
     public WeightedBatch next() {
         WeightedBatch rows = ready.next();
@@ -66,6 +82,9 @@ final class RangeCursor implements BatchCursor {
             return null;
         }
         work.check();
+        if (!bounds.isEmpty() && !skip()) {
+            return WeightedBatch.EMPTY;
+        }
         rows = sum(new FoundRows(trace.shape(), find(), null));
         buffer.clear();
         int batchRows = work.sizes().batchRows();
@@ -75,6 +94,21 @@ final class RangeCursor implements BatchCursor {
         }
         ready = BatchCursor.of(rows, Math.ceilDiv(rows.size(), Math.ceilDiv(rows.size(), batchRows)));
         return ready.next();
+    }
+
+    /** Returns whether there is then a step to take. */
+    private boolean skip() {
+        if (skipper == null && stepRows >= work.sizes().batchRows() / 4) {
+            skipper = new Skipper(trace, bounds, end, work);
+        }
+        Skipper.Stop stop = skipper == null ? null : skipper.from(start);
+        if (stop == null) {
+            return true;
+        }
+        start = stop.position();
+        // The wanted rows may be few and far between.
+        stepRows = Math.min(stepRows, FIRST_ROWS);
+        return stop.mayBeWanted();
     }
 
     private List<FoundRows.Piece> find() {

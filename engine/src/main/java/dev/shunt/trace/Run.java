@@ -5,8 +5,10 @@ import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.work.WorkContext;
+import java.util.BitSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicLong;
 
@@ -73,6 +75,11 @@ public abstract class Run {
     int blocks(int[] indexes, int count, BlockBuffer buffer, RunBlock[] into) {
         into[0] = block(indexes[0], buffer);
         return 1;
+    }
+
+    /** For some blocks from this one on. */
+    Screen screen(int block, ValueBounds bounds) {
+        return new Screen(block, blockCount(), new BitSet());
     }
 
     /** A row of its only block that starts some key, and likely this one. It is -1 if the run cannot guess. */

@@ -5,6 +5,7 @@ import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
@@ -23,8 +24,6 @@ import java.util.Optional;
  * @param runs the oldest first
  */
 public record Trace(BatchShape shape, List<Run> runs) {
-    private static final int FIRST_ROWS_OF_RANGE = 32;
-
     public static Trace empty(BatchShape shape) {
         return new Trace(shape, List.of());
     }
@@ -73,7 +72,11 @@ public record Trace(BatchShape shape, List<Run> runs) {
 
     /** Like {@link #read}, but any columns other than these may be null, which makes it cheaper. */
     public BatchCursor scan(PositionRange range, BitSet columns, WorkContext work) {
-        return withoutTombstones(sum(range, columns, work));
+        return scan(range, columns, ValueBounds.NONE, work);
+    }
+
+    private BatchCursor scan(PositionRange range, BitSet columns, ValueBounds bounds, WorkContext work) {
+        return withoutTombstones(sum(range, columns, bounds, work));
     }
 
     /**
@@ -117,13 +120,18 @@ public record Trace(BatchShape shape, List<Run> runs) {
      * @param columns the batches have these and the {@linkplain BatchShape#essentialColumns essential ones}
      */
     public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
-        return scan(ranges, withEssential(columns), work);
+        return read(ranges, columns, ValueBounds.NONE, work);
+    }
+
+    /** The same, but it may leave out rows that are outside some bounds. */
+    public BatchCursor read(List<PositionRange> ranges, BitSet columns, ValueBounds bounds, WorkContext work) {
+        return scan(ranges, withEssential(columns), bounds, work);
     }
 
     /** The same, but any columns other than these may be null. */
-    public BatchCursor scan(List<PositionRange> ranges, BitSet wanted, WorkContext work) {
+    public BatchCursor scan(List<PositionRange> ranges, BitSet wanted, ValueBounds bounds, WorkContext work) {
         if (ranges.size() == 1) {
-            return scan(ranges.getFirst(), wanted, work);
+            return scan(ranges.getFirst(), wanted, bounds, work);
         }
         Iterator<PositionRange> rest = ranges.iterator();
         return new BatchCursor() {
@@ -133,7 +141,7 @@ public record Trace(BatchShape shape, List<Run> runs) {
             public WeightedBatch next() {
                 WeightedBatch rows = current.next();
                 while (rows == null && rest.hasNext()) {
-                    current = scan(rest.next(), wanted, work);
+                    current = scan(rest.next(), wanted, bounds, work);
                     rows = current.next();
                 }
                 return rows;
@@ -143,7 +151,7 @@ public record Trace(BatchShape shape, List<Run> runs) {
 
     /** All rows in order, and the tombstones among them. It is for writes that have yet to be laid over older rows. */
     public BatchCursor withTombstones(BitSet columns, WorkContext work) {
-        return sum(PositionRange.ALL, withEssential(columns), work);
+        return sum(PositionRange.ALL, withEssential(columns), ValueBounds.NONE, work);
     }
 
     private BitSet withEssential(BitSet columns) {
@@ -152,14 +160,15 @@ public record Trace(BatchShape shape, List<Run> runs) {
         return all;
     }
 
-    private BatchCursor sum(PositionRange range, BitSet columns, WorkContext work) {
+    private BatchCursor sum(PositionRange range, BitSet columns, ValueBounds bounds, WorkContext work) {
         if (runs.isEmpty()) {
             return () -> null;
         }
         if (runs.size() == 1 && range.isAll() && runs.getFirst() instanceof HeapRun run) {
             return run.scan(shape.width(), columns, work);
         }
-        return new RangeCursor(this, range, range.isAll() ? Integer.MAX_VALUE : FIRST_ROWS_OF_RANGE, columns, work);
+        return new RangeCursor(this, range, range.isAll() ? Integer.MAX_VALUE : RangeCursor.FIRST_ROWS, columns, work)
+                .within(bounds);
     }
 
     private BatchCursor withoutTombstones(BatchCursor sum) {
@@ -191,7 +200,7 @@ public record Trace(BatchShape shape, List<Run> runs) {
     public BatchCursor merge(List<Run> neighbours, WorkContext work) {
         var all = new BitSet();
         all.set(0, shape.width());
-        BatchCursor sum = new Trace(shape, neighbours).sum(PositionRange.ALL, all, work);
+        BatchCursor sum = new Trace(shape, neighbours).sum(PositionRange.ALL, all, ValueBounds.NONE, work);
         return neighbours.getFirst().equals(runs.getFirst()) ? withoutTombstones(sum) : sum;
     }
 

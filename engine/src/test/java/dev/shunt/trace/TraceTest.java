@@ -10,6 +10,7 @@ import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.Sizes;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
@@ -19,12 +20,14 @@ import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -61,6 +64,7 @@ class TraceTest {
                 values.replaceAll(value -> value.with(value.trace().replace(due, merged)));
             }
             compare(values.getLast(), random);
+            compareWithin(values.getLast(), random);
             compare(values.get(random.nextInt(values.size())), random);
         }
         assertThat(work.bytes()).isZero();
@@ -83,6 +87,52 @@ class TraceTest {
         Keys wanted = Keys.of(new Vector[] {Vectors.of(keys.toArray(), keys.size())}, keys.size());
         assertThat(value.comparable(Batches.rows(trace.lookup(wanted, Batches.allColumns(), work))))
                 .isEqualTo(within);
+    }
+
+    /** Whatever it gives is a row of the sum, and it gives all those within the bounds. */
+    private void compareWithin(RandomTrace value, Random random) {
+        int column = new int[] {0, 2, 3}[random.nextInt(3)];
+        Object edge = random.nextBoolean()
+                ? (Object) random.nextLong(-3, 9)
+                : BigDecimal.valueOf(random.nextLong(-6, 7) * 5, random.nextInt(3));
+        var limit = new ValueBounds.Limit(column, random.nextBoolean(), edge, random.nextBoolean());
+        Map<List<Object>, Long> given = value.comparable(
+                Batches.rows(value.trace().read(ALL, Batches.allColumns(), new ValueBounds(List.of(limit)), work)));
+
+        var wanted = new HashMap<>(value.expected());
+        wanted.keySet().removeIf(row -> !given.containsKey(row) && !obeys(row.get(column), limit));
+        assertThat(given).isEqualTo(wanted);
+    }
+
+    private static boolean obeys(Object value, ValueBounds.Limit limit) {
+        if (value == null) {
+            return false;
+        }
+        int order = new BigDecimal(value.toString())
+                .compareTo(new BigDecimal(limit.value().toString()));
+        return order == 0 ? limit.inclusive() : (order < 0) == limit.upper();
+    }
+
+    @Test
+    void aScanPassesOverRowsOutsideItsBoundsButNotOverThoseThatHideOthers() {
+        List<Weighted> byTime = LongStream.range(0, 200_000)
+                .mapToObj(id -> Weighted.of(1, id, id / 1000))
+                .toList();
+        List<Weighted> later =
+                List.of(Weighted.of(1, 7L, 150L), Weighted.of(1, 150_001L, 3L), Weighted.of(-1, 150_002L, null));
+        Trace trace = BytesRun.packed(Trace.empty(TABLE).insert(Batches.of(byTime), work))
+                .insert(Batches.of(later), work);
+        var day = new ValueBounds(
+                List.of(new ValueBounds.Limit(1, false, 150L, true), new ValueBounds.Limit(1, true, 151L, false)));
+
+        assertThat(Batches.rows(trace.read(ALL, Batches.allColumns(), day, work)).stream()
+                        .filter(row -> row.row().get(1).equals(150L))
+                        .map(row -> row.row().getFirst()))
+                .containsExactlyElementsOf(
+                        LongStream.concat(LongStream.of(7, 150_000), LongStream.range(150_003, 151_000))
+                                .boxed()
+                                .toList());
+        assertThat(work.rowsRead()).isLessThan(5000);
     }
 
     private List<Weighted> inOrder(Trace trace, List<PositionRange> ranges) {

@@ -7,6 +7,7 @@ import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.CompiledFlow;
 import dev.shunt.engine.program.Program;
 import dev.shunt.expression.vector.VectorCompiler;
+import dev.shunt.operator.FilterBounds;
 import dev.shunt.operator.PartShape;
 import dev.shunt.planner.wiring.SharedLookups;
 import java.util.ArrayList;
@@ -127,7 +128,11 @@ final class ScanPlan {
         members.forEach(member -> addReaders(member, flows, compiler));
         var columns = new BitSet();
         readers.forEach(reader -> columns.or(reader.flow.columns()));
-        source = new ScannedSource(flows.getFirst().source(), columns, program);
+        source = new ScannedSource(
+                flows.getFirst().source(),
+                columns,
+                FilterBounds.ofAny(flows.stream().map(flow -> FilterBounds.of(flow.filter()))),
+                program);
     }
 
     /**

@@ -1,5 +1,6 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -28,7 +29,11 @@ final class ScannedSource {
     /** Null for fed values, which are read from a part and not from a store's rows. */
     final SourceOperator operator;
 
-    ScannedSource(Source source, BitSet columns, Program program) {
+    /** No reader wants a row outside them. */
+    private final ValueBounds bounds;
+
+    ScannedSource(Source source, BitSet columns, ValueBounds bounds, Program program) {
+        this.bounds = bounds;
         this.source = source;
         this.columns = columns;
         source.stores().forEach(id -> stores.put(id, program.node(id)));
@@ -79,6 +84,6 @@ final class ScannedSource {
         }
         var rows = new HashMap<StoreId, StoreRows>();
         stores.forEach((id, node) -> rows.put(id, node.operator().rows(states.get(id))));
-        return operator.rows(rows::get, shared);
+        return operator.rows(rows::get, shared).within(bounds);
     }
 }

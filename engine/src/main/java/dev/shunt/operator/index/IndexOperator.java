@@ -8,6 +8,7 @@ import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
@@ -128,12 +129,21 @@ public final class IndexOperator implements StoreOperator {
         return new Shown(part, keyWidth);
     }
 
-    private record Shown(Trace part, int keyWidth) implements StoreRows {
+    private record Shown(Trace part, int keyWidth, ValueBounds bounds) implements StoreRows {
+        Shown(Trace part, int keyWidth) {
+            this(part, keyWidth, ValueBounds.NONE);
+        }
+
+        @Override
+        public StoreRows within(ValueBounds wanted) {
+            return new Shown(part, keyWidth, wanted);
+        }
+
         @Override
         public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
             var wanted = (BitSet) columns.clone();
             wanted.set(0, keyWidth);
-            return Projected.of(part.scan(ranges, wanted, work), rows -> rows);
+            return Projected.of(part.scan(ranges, wanted, bounds, work), rows -> rows);
         }
 
         @Override

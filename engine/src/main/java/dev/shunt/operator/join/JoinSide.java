@@ -2,6 +2,7 @@ package dev.shunt.operator.join;
 
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
@@ -11,6 +12,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.vector.VectorCompiler;
 import dev.shunt.expression.vector.VectorEvaluator;
 import dev.shunt.operator.BatchFilter;
+import dev.shunt.operator.FilterBounds;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import java.util.Arrays;
@@ -40,6 +42,9 @@ final class JoinSide {
     /** Whether all rows pass, and each column is a stored one or a constant. */
     final boolean onlyPicks;
 
+    /** Those of its filter. */
+    final ValueBounds bounds;
+
     private final BatchFilter filter;
 
     /** For each column, the stored one that it equals, or -1. */
@@ -58,6 +63,7 @@ final class JoinSide {
         this.wanted = wanted.stream().toArray();
         var compiler = new VectorCompiler();
         filter = BatchFilter.of(side.filter(), compiler);
+        bounds = FilterBounds.of(side.filter());
         storedColumns.or(Expressions.columns(side.filter()));
         picked = new int[width];
         Arrays.fill(picked, -1);

@@ -62,7 +62,7 @@ final class LookedUpRows implements StoreRows {
         LoadedCopies copies = shared == null ? new LoadedCopies(LoadedCopies.shareOf(reading)) : shared;
         var finder = new StoredFinder(stores::get, copies, true, reading);
         var portions = new Portions(reading);
-        SideCursor cursor = SideCursor.of(plan.facts, candidates, ranges, reading);
+        SideCursor cursor = SideCursor.of(plan.facts, candidates.within(plan.facts.bounds), ranges, reading);
         var thinned = new AtomicBoolean();
         BatchCursor started = cursor.flatMap(batch -> {
             thinned.set((long) MERGED_FOR_A_PROBE * batch.size()

@@ -4,6 +4,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.operator.Projected;
@@ -26,7 +27,15 @@ final class TableRows implements StoreRows {
     private final int slotCount;
     private final Trace stored;
 
+    /** On the stored columns. */
+    private final ValueBounds bounds;
+
     TableRows(Store.Table table, Trace stored) {
+        this(table, stored, ValueBounds.NONE);
+    }
+
+    private TableRows(Store.Table table, Trace stored, ValueBounds bounds) {
+        this.bounds = bounds;
         this.table = table;
         this.slotCount = table.missingValues().size();
         this.stored = stored.widen(columnOf(slotCount));
@@ -38,7 +47,14 @@ final class TableRows implements StoreRows {
 
     @Override
     public BatchCursor read(List<PositionRange> ranges, BitSet columns, WorkContext work) {
-        return Projected.of(stored.read(ranges, columnsOf(columns), work), this::slotsOf);
+        return Projected.of(stored.read(ranges, columnsOf(columns), bounds, work), this::slotsOf);
+    }
+
+    /** A slot with a missing value is stored as NULL in the rows that lack it, so its bounds say nothing of those. */
+    @Override
+    public StoreRows within(ValueBounds wanted) {
+        return new TableRows(
+                table, stored, wanted.on(slot -> table.missingValues().get(slot).value() == null, TableRows::columnOf));
     }
 
     @Override
