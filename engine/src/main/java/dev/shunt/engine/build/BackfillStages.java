@@ -2,10 +2,14 @@ package dev.shunt.engine.build;
 
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.engine.program.BackfillId;
+import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntFunction;
 import java.util.function.ToIntFunction;
 import java.util.stream.Collectors;
 
@@ -16,49 +20,78 @@ import java.util.stream.Collectors;
  * @param <K> equal for those that can share a scan
  */
 final class BackfillStages<K> {
-    private final Map<BackfillId, K> kins;
+    /** Numbered, as a kin is dear to compare. */
+    private final Map<BackfillId, Integer> kins = new HashMap<>();
+
     private final Map<BackfillId, Integer> stages = new HashMap<>();
 
-    /** @param kins lacks those that share with none */
-    BackfillStages(List<Backfill> all, Map<BackfillId, K> kins) {
-        this.kins = kins;
+    /** @param kinsAsGiven lacks those that share with none */
+    BackfillStages(List<Backfill> all, Map<BackfillId, K> kinsAsGiven) {
+        var numbers = new HashMap<K, Integer>();
+        kinsAsGiven.forEach((id, kin) -> kins.put(id, numbers.computeIfAbsent(kin, _ -> numbers.size())));
         Map<BackfillId, Integer> chains = Backfill.longestChains(all);
-        List<Backfill> left = kins.isEmpty() ? List.of() : all;
-        for (int stage = 0; !left.isEmpty(); stage++) {
-            Map<Boolean, List<Backfill>> isReady = left.stream()
-                    .collect(Collectors.partitioningBy(each -> stages.keySet().containsAll(each.awaited())));
-            Set<BackfillId> putOff = outranked(isReady.get(true), isReady.get(false), chains::get);
-            for (Backfill backfill : isReady.get(true)) {
-                if (!putOff.contains(backfill.id())) {
-                    stages.put(backfill.id(), stage);
+        var followers = new HashMap<BackfillId, List<BackfillId>>();
+        var stillAwaited = new HashMap<BackfillId, Integer>();
+        var waitingByKin = new HashMap<Integer, List<BackfillId>>();
+        var ready = new ArrayList<BackfillId>();
+        for (Backfill backfill : all) {
+            BackfillId id = backfill.id();
+            backfill.awaited()
+                    .forEach(earlier -> followers
+                            .computeIfAbsent(earlier, _ -> new ArrayList<>())
+                            .add(id));
+            stillAwaited.put(id, backfill.awaited().size());
+            if (backfill.awaited().isEmpty()) {
+                ready.add(id);
+            } else if (kins.containsKey(id)) {
+                waitingByKin
+                        .computeIfAbsent(kins.get(id), _ -> new ArrayList<>())
+                        .add(id);
+            }
+        }
+        for (int stage = 0; !ready.isEmpty(); stage++) {
+            Set<BackfillId> putOff = outranked(ready, kin -> waitingByKin.getOrDefault(kin, List.of()), chains::get);
+            var next = new ArrayList<>(putOff);
+            for (BackfillId id : ready) {
+                if (!putOff.contains(id)) {
+                    stages.put(id, stage);
+                    for (BackfillId follower : followers.getOrDefault(id, List.of())) {
+                        if (stillAwaited.merge(follower, -1, Integer::sum) == 0) {
+                            next.add(follower);
+                            Optional.ofNullable(waitingByKin.get(kins.get(follower)))
+                                    .ifPresent(waiting -> waiting.remove(follower));
+                        }
+                    }
                 }
             }
-            left = left.stream().filter(each -> !stages.containsKey(each.id())).toList();
+            ready = next;
         }
     }
 
     /** Those of the ready ones that an akin one of the same stage, or of an earlier one, has yet to join. */
     Set<BackfillId> deferred(List<Backfill> ready, List<Backfill> waiting) {
-        return outranked(ready, waiting, id -> -stages.get(id));
+        Map<Integer, List<BackfillId>> waitingByKin = byKin(idsOf(waiting));
+        return outranked(idsOf(ready), kin -> waitingByKin.getOrDefault(kin, List.of()), id -> -stages.get(id));
     }
 
     /** The ready ones of each kin, unless one of them is more urgent than all of that kin that wait. */
-    private Set<BackfillId> outranked(List<Backfill> ready, List<Backfill> waiting, ToIntFunction<BackfillId> urgency) {
-        Map<K, Integer> ofReady = highest(ready, urgency);
-        Map<K, Integer> ofWaiting = highest(waiting, urgency);
-        return ready.stream()
-                .map(Backfill::id)
-                .filter(id ->
-                        ofWaiting.containsKey(kins.get(id)) && ofWaiting.get(kins.get(id)) >= ofReady.get(kins.get(id)))
-                .collect(Collectors.toSet());
+    private Set<BackfillId> outranked(
+            List<BackfillId> ready, IntFunction<List<BackfillId>> waiting, ToIntFunction<BackfillId> urgency) {
+        var outranked = new HashSet<BackfillId>();
+        byKin(ready).forEach((kin, own) -> {
+            int highest = own.stream().mapToInt(urgency).max().orElseThrow();
+            if (waiting.apply(kin).stream().anyMatch(other -> urgency.applyAsInt(other) >= highest)) {
+                outranked.addAll(own);
+            }
+        });
+        return outranked;
     }
 
-    private Map<K, Integer> highest(List<Backfill> some, ToIntFunction<BackfillId> urgency) {
-        var highest = new HashMap<K, Integer>();
-        some.stream()
-                .map(Backfill::id)
-                .filter(kins::containsKey)
-                .forEach(id -> highest.merge(kins.get(id), urgency.applyAsInt(id), Math::max));
-        return highest;
+    private Map<Integer, List<BackfillId>> byKin(List<BackfillId> some) {
+        return some.stream().filter(kins::containsKey).collect(Collectors.groupingBy(kins::get));
+    }
+
+    private static List<BackfillId> idsOf(List<Backfill> some) {
+        return some.stream().map(Backfill::id).toList();
     }
 }

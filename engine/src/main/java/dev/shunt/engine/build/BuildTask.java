@@ -19,6 +19,11 @@ interface BuildTask {
         return Integer.MAX_VALUE;
     }
 
+    /** About how many stored rows the whole scan has that this is a piece of. 0 for all else, which is short. */
+    default long rowsOfItsScan() {
+        return 0;
+    }
+
     /** Whether a step may start now, in which case it does. Whoever makes this true wakes the scheduler. */
     default boolean claimStep() {
         return true;

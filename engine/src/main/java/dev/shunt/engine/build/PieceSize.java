@@ -5,7 +5,7 @@ package dev.shunt.engine.build;
  * short even if rows are slow to compute, fan out, or may be read only a few at a time. Safe from any thread.
  */
 final class PieceSize {
-    private static final int FIRST_ROWS = 2_048;
+    static final int FIRST_ROWS = 2_048;
     private static final double NANOS_OF_A_PIECE = 150e6;
     private static final int MOST_PIECES_IN_THAT_TIME = 32;
 

@@ -8,6 +8,9 @@ import java.util.Map;
  * each fact would cost a probe for each lookup. A migration can always begin one. Safe from any thread.
  */
 final class ScanAdmission {
+    /** Copies that are this much smaller than the room do not wait for a long scan's end. */
+    private static final int NEGLIGIBLE_PART = 1_000;
+
     private final long mostBytes;
     private final Map<Integer, Long> bytesByMigration = new HashMap<>();
     private long bytes;
@@ -17,7 +20,9 @@ final class ScanAdmission {
     }
 
     synchronized boolean tryAdmit(int migration, long expectedBytes) {
-        if (expectedBytes > 0 && expectedBytes > mostBytes - bytes && bytesByMigration.containsKey(migration)) {
+        if (expectedBytes > mostBytes / NEGLIGIBLE_PART
+                && expectedBytes > mostBytes - bytes
+                && bytesByMigration.containsKey(migration)) {
             return false;
         }
         add(migration, expectedBytes);

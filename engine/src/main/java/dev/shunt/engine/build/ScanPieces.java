@@ -35,6 +35,9 @@ final class ScanPieces {
     final ScanReader reader;
     final AtomicLong allowance;
 
+    /** About how many stored rows the pass starts from. */
+    final long rows;
+
     private final BulkBuilder builder;
     private final Deque<ScanPiece> pieces = new ArrayDeque<>();
 
@@ -53,6 +56,7 @@ final class ScanPieces {
         allowance = plan.isPaced()
                 ? builder.allowance(plan.backfills.getFirst().migration, shard)
                 : new AtomicLong(Long.MAX_VALUE);
+        rows = plan.isWhole() ? rowsOfLargestPart(snapshot) : rowsThatDiffer(snapshot);
         if (start.position() != null) {
             pieces.add(new ScanPiece(
                     resumes ? PositionRange.ALL.from(start.position()) : PositionRange.ALL, Long.MAX_VALUE));
@@ -66,6 +70,13 @@ final class ScanPieces {
                 .mapToLong(Trace::storedRows)
                 .max()
                 .orElse(0);
+    }
+
+    private long rowsThatDiffer(ShardSnapshot snapshot) {
+        return plan.source.stores.keySet().stream()
+                .mapToLong(store -> StoreDifference.unsharedRows(
+                        snapshot.before().get(store), snapshot.now().get(store)))
+                .sum();
     }
 
     /** The next piece, of about so many rows. Empty if followers have had the last. */

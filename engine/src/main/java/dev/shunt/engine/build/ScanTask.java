@@ -43,6 +43,11 @@ final class ScanTask implements BuildTask {
     }
 
     @Override
+    public long rowsOfItsScan() {
+        return scan.rows;
+    }
+
+    @Override
     public boolean claimStep() {
         return hasLostItsPiece()
                 || ((reading.hasBegun() || !builder.scansArePaused)

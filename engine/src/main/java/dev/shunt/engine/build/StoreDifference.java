@@ -78,6 +78,13 @@ final class StoreDifference {
         return unshared().mapToLong(Trace::storedRows).sum();
     }
 
+    /** The same for any two states of one store, whichever columns are read. */
+    static long unsharedRows(Map<String, Trace> before, Map<String, Trace> after) {
+        return Stream.concat(without(before, after).values().stream(), without(after, before).values().stream())
+                .mapToLong(Trace::storedRows)
+                .sum();
+    }
+
     /** Finds the changes within a range. The cursor gives only empty batches, and hands over the result at its end. */
     BatchCursor find(PositionRange range, BitSet needed, Scratch scratch, Consumer<SourceOperator.Transition> result) {
         ExternalSort changes =

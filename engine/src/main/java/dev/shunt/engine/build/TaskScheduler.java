@@ -19,10 +19,16 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Runs the tasks that are ready, no more at once than there are threads. Those that have begun go first, so few hold buffers at a
- * time. Then comes the critical path, which leaves the other backfills for the times when that waits for a peer or an epoch.
+ * time. Then come short scans, which hold nothing up for long, and then the critical path. That leaves the other backfills for the times
+ * when it waits for a peer or an epoch.
  * Migrations take turns, a step each, so that a short one does not wait for a long one.
  */
 final class TaskScheduler {
+    private static final int SHORT_SCANS_IN_A_LONG_ONE = 16;
+
+    /** One piece's. */
+    private static final int ROWS_OF_ANY_SHORT_SCAN = PieceSize.FIRST_ROWS;
+
     final Efforts efforts;
 
     private final BuildResources resources;
@@ -33,17 +39,29 @@ final class TaskScheduler {
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private boolean closed;
 
+    private record Rank(boolean isShort, int priority) {
+        static final Comparator<Rank> MOST_URGENT_FIRST = Comparator.comparing(Rank::isShort)
+                .thenComparing(Rank::priority)
+                .reversed();
+    }
+
     /** One migration's tasks. */
     private static final class TaskQueue {
-        private final SortedMap<Integer, SequencedSet<BuildTask>> byPriority = new TreeMap<>(Comparator.reverseOrder());
-        private final SequencedSet<BuildTask> first = at(Integer.MAX_VALUE);
+        private final SortedMap<Rank, SequencedSet<BuildTask>> byPriority = new TreeMap<>(Rank.MOST_URGENT_FIRST);
+        private final SequencedSet<BuildTask> first = at(new Rank(true, Integer.MAX_VALUE));
 
-        private SequencedSet<BuildTask> at(int priority) {
-            return byPriority.computeIfAbsent(priority, _ -> new LinkedHashSet<>());
+        /** Of the longest scan since the queue was last empty. */
+        private long mostRows;
+
+        private SequencedSet<BuildTask> at(Rank rank) {
+            return byPriority.computeIfAbsent(rank, _ -> new LinkedHashSet<>());
         }
 
         void add(BuildTask task) {
-            at(task.priority()).addLast(task);
+            mostRows = Math.max(mostRows, task.rowsOfItsScan());
+            boolean isShort =
+                    task.rowsOfItsScan() <= Math.max(ROWS_OF_ANY_SHORT_SCAN, mostRows / SHORT_SCANS_IN_A_LONG_ONE);
+            at(new Rank(isShort, task.priority())).addLast(task);
         }
 
         void addFirst(BuildTask task) {
@@ -52,7 +70,8 @@ final class TaskScheduler {
 
         void begin(BuildTask task) {
             if (first.add(task)) {
-                at(task.priority()).remove(task);
+                at(new Rank(true, task.priority())).remove(task);
+                at(new Rank(false, task.priority())).remove(task);
             }
         }
 
