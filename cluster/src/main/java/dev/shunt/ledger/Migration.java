@@ -178,7 +178,8 @@ public record Migration(
     }
 
     public static boolean needsFilling(Plan plan) {
-        return plan.transition().stores().stream()
+        // The coordinator asks at each event, and new stores come late.
+        return plan.transition().stores().reversed().stream()
                 .anyMatch(store -> store instanceof Store.Derived derived
                         && (derived.forkOf().isPresent()
                                 || derived.inputs().stream()

@@ -9,6 +9,7 @@ import dev.shunt.estimate.Pacing;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +23,12 @@ import java.util.TreeMap;
 final class BuildDriver {
     /** What stages that follow each other quickly may add to the lag. */
     private static final Duration GAP = Duration.ofMillis(350);
+
+    /** The same where epochs of writes are long, as each that the stages are spared is then worth more. */
+    private static final Duration LONGEST_GAP = Duration.ofMillis(700);
+
+    /** A stage of few rows is computed within this, or within two epochs without writes where those take longer. */
+    private static final Duration SHORT_STAGE = Duration.ofMillis(100);
 
     private final LeaderTerm term;
     private final GenerationWorkers workers;
@@ -37,6 +44,11 @@ final class BuildDriver {
     private Duration orderedAt;
     private Duration advancedAt;
     private Duration wroteAt;
+    private Duration epochStartedAt = Duration.ZERO;
+    private Duration emptyEpoch = Duration.ZERO;
+
+    /** Those that the last epoch started. */
+    private Set<BackfillId> newest = Set.of();
 
     BuildDriver(LeaderTerm term, GenerationWorkers workers, List<MigrationBuild> builds, OpenRanges ranges) {
         this.ranges = ranges;
@@ -72,6 +84,22 @@ final class BuildDriver {
                 && term.loop().since(wroteAt).compareTo(GAP) < 0;
     }
 
+    /**
+     * Whether even a full epoch of writes should wait, as the migration has only stages left to attach, or ones that may be computed
+     * at any moment. Each would otherwise last as long as the writes in its epoch, with the cores idle. See journal/short-stages.md.
+     *
+     * @param writeEpoch how long one has been taking
+     */
+    boolean goesBeforeWrites(Duration writeEpoch) {
+        Duration longest = Collections.min(List.of(LONGEST_GAP, writeEpoch.dividedBy(2)));
+        Duration patience = Collections.max(List.of(SHORT_STAGE, emptyEpoch.multipliedBy(2)));
+        boolean mayBeShort = term.loop().since(advancedAt).compareTo(patience) < 0;
+        return !areScansHeldBack()
+                && term.loop().since(wroteAt).plus(emptyEpoch).compareTo(longest) < 0
+                && agreed.running().stream()
+                        .allMatch(id -> agreed.computed().contains(id) || (mayBeShort && newest.contains(id)));
+    }
+
     /** For an epoch that starts now, with or without writes. */
     BuildOrder order() {
         return new BuildOrder(agreed, grantScans(), true, dueRanges());
@@ -87,6 +115,7 @@ final class BuildDriver {
         epochs++;
         watched.clear();
         lastOrder = order;
+        epochStartedAt = term.loop().now();
         epochStartedAtMillis = term.loop().wallMillis();
     }
 
@@ -106,7 +135,11 @@ final class BuildDriver {
                         term.state().journal().filling());
         Duration now = term.loop().now();
         wroteAt = hadWrites ? now : wroteAt;
-        advancedAt = running.containsAll(agreed.running()) ? advancedAt : now;
+        // The first also brings the dataflow.
+        emptyEpoch = hadWrites || epochs == 1 ? emptyEpoch : now.minus(epochStartedAt);
+        newest = new HashSet<>(agreed.running());
+        newest.removeAll(running);
+        advancedAt = newest.isEmpty() ? advancedAt : now;
         running = agreed.running();
     }
 

@@ -293,9 +293,14 @@ final class EpochDriver {
                 || term.ledger().canAdvanceLoad()
                 || !caughtUp
                 || (wantsToFill() && builds.stream().anyMatch(build -> build.awaitsWritesAfter(point)))
-                || ((hasGatheredEnough() || areLoadsDue())
-                        && !(hasBackfillsLeft() && fills.orElseThrow().wantsAGap()))
-                || window.hasAFullEpoch();
+                || ((hasGatheredEnough() || areLoadsDue() || window.hasAFullEpoch()) && !awaitsAStage());
+    }
+
+    private boolean awaitsAStage() {
+        return fills.filter(_ -> hasBackfillsLeft())
+                .filter(driver ->
+                        (driver.wantsAGap() && !window.hasAFullEpoch()) || driver.goesBeforeWrites(pace.plainEpoch()))
+                .isPresent();
     }
 
     private boolean hasGatheredEnough() {

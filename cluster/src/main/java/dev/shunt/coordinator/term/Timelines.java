@@ -6,6 +6,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.planner.Plan;
 import dev.shunt.protocol.ToWorker.EpochReport;
 import dev.shunt.topology.NodeId;
 import java.util.ArrayList;
@@ -14,6 +15,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongSupplier;
@@ -27,8 +29,28 @@ public final class Timelines {
         private Optional<Kind> awaited = Optional.empty();
         private long awaitedSinceMillis;
 
+        private Optional<Owners> owners = Optional.empty();
+
         Recording(Spans spans) {
             this.spans = spans;
+        }
+
+        @SuppressWarnings("ReferenceEquality") // Comparing plans would cost more than is saved.
+        Owners ownersIn(Plan plan) {
+            owners = owners.filter(known -> known.plan == plan).or(() -> Optional.of(Owners.of(plan)));
+            return owners.orElseThrow();
+        }
+    }
+
+    /** A plan's fills, and the views that each of its stores is for. */
+    private record Owners(Plan plan, Set<Integer> fills, Map<StoreId, List<String>> views) {
+        static Owners of(Plan plan) {
+            var views = new HashMap<StoreId, List<String>>();
+            new TreeMap<>(plan.work())
+                    .forEach((view, work) -> work.stores()
+                            .forEach(store -> views.computeIfAbsent(store, _ -> new ArrayList<>())
+                                    .add(view)));
+            return new Owners(plan, plan.transition().fills(), views);
         }
     }
 
@@ -113,14 +135,11 @@ public final class Timelines {
             List<NodeId> nodes,
             List<EpochReport> reports,
             List<RunningMigration> filling) {
-        for (BackfillId backfill : agreed.running()) {
-            StageRecord known = running.get(backfill);
-            boolean runsAgain = known != null
-                    && !known.computing.contains(backfill)
-                    && !agreed.computed().contains(backfill);
-            if (known == null || runsAgain) {
-                filling.forEach(migration -> beginIfOwn(migration, backfill, startedAtMillis));
-            }
+        List<BackfillId> begun = agreed.running().stream()
+                .filter(backfill -> hasBegun(backfill, agreed))
+                .toList();
+        if (!begun.isEmpty()) {
+            filling.forEach(migration -> beginItsOwn(migration, begun, startedAtMillis));
         }
         running.forEach((backfill, stage) -> agreed.scans().forEach((scan, count) -> {
             if (scan.store() == backfill.store()) {
@@ -138,23 +157,26 @@ public final class Timelines {
         follow(agreed);
     }
 
-    private void beginIfOwn(RunningMigration migration, BackfillId backfill, long atMillis) {
-        if (migration.plan().transition().fills().contains(backfill.fill())) {
-            List<StageRecord> stages = recordingOf(migration.migration().id()).stages;
-            if (stages.isEmpty() || (stages.getLast().startedAtMillis != atMillis && stages.size() < Spans.MOST)) {
-                stages.add(new StageRecord(atMillis));
-            }
-            stages.getLast().add(backfill, viewsOf(new StoreId(backfill.store()), migration));
-            running.put(backfill, stages.getLast());
-        }
+    /** For the first time, or again to catch up. */
+    private boolean hasBegun(BackfillId backfill, BuildStatus agreed) {
+        StageRecord known = running.get(backfill);
+        return known == null
+                || (!known.computing.contains(backfill) && !agreed.computed().contains(backfill));
     }
 
-    private static List<String> viewsOf(StoreId store, RunningMigration migration) {
-        return migration.plan().work().entrySet().stream()
-                .filter(view -> view.getValue().stores().contains(store))
-                .map(Map.Entry::getKey)
-                .sorted()
-                .toList();
+    private void beginItsOwn(RunningMigration migration, List<BackfillId> begun, long atMillis) {
+        Recording recording = recordingOf(migration.migration().id());
+        Owners owners = recording.ownersIn(migration.plan());
+        List<StageRecord> stages = recording.stages;
+        for (BackfillId backfill : begun) {
+            if (owners.fills.contains(backfill.fill())) {
+                if (stages.isEmpty() || (stages.getLast().startedAtMillis != atMillis && stages.size() < Spans.MOST)) {
+                    stages.add(new StageRecord(atMillis));
+                }
+                stages.getLast().add(backfill, owners.views.getOrDefault(new StoreId(backfill.store()), List.of()));
+                running.put(backfill, stages.getLast());
+            }
+        }
     }
 
     /** Takes what all nodes have reported, at any time. */

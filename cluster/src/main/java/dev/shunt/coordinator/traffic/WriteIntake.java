@@ -206,7 +206,9 @@ public final class WriteIntake {
                         latest.point(), latest.epoch().generation(), term.loop().now());
         acknowledgements.sendThoseDue();
         send();
-        if (!queue.stream().allMatch(this::isDeferred) && !term.ledger().hasLargeLoad()) {
+        boolean writersWait = !queue.stream().allMatch(this::isDeferred)
+                || acknowledgements.oldestWithheld().isPresent();
+        if (writersWait && !term.ledger().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
         if (generations.isServing()
