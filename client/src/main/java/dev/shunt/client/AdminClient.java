@@ -22,16 +22,20 @@ import dev.shunt.inspect.Inspection;
 import dev.shunt.value.SqlState;
 import java.io.FileNotFoundException;
 import java.net.ConnectException;
+import java.net.InetAddress;
 import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
 import java.sql.ResultSet;
 import java.sql.SQLException;
+import java.text.NumberFormat;
 import java.time.Duration;
+import java.util.GregorianCalendar;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.SimpleTimeZone;
 import java.util.TimeZone;
 import java.util.UUID;
 import java.util.concurrent.ExecutionException;
@@ -95,6 +99,14 @@ public class AdminClient implements AutoCloseable {
         Thread.ofPlatform().daemon().start(() -> {
             Driver.isRegistered();
             TimeZone.getDefault();
+        });
+        // Each of these reads locale data, and the driver needs them one after the other in its login.
+        Thread.ofPlatform().daemon().start(() -> {
+            var _ = new GregorianCalendar(new SimpleTimeZone(0, "UTC"));
+        });
+        Thread.ofPlatform().daemon().start(() -> {
+            var _ = NumberFormat.getIntegerInstance();
+            var _ = InetAddress.getLoopbackAddress();
         });
     }
 
