@@ -473,8 +473,8 @@ final class ExpectedContents {
                 lefts,
                 rights,
                 sampled -> joined.kind() == JoinKind.ANTI
-                        ? 0
-                        : Math.max(patched, pairs.ofRows(joined, lefts, rights, sampled)));
+                        ? JoinSample.Bounds.NONE
+                        : pairs.ofRows(joined, lefts, rights, sampled).atLeast(patched));
         pairsTested.put(joined, join.tested());
         noteReach(joined, left, Double.POSITIVE_INFINITY);
         noteReach(joined, right, join.pairs());

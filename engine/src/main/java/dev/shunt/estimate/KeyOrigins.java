@@ -141,6 +141,17 @@ final class KeyOrigins {
                 : lookup.side().store();
     }
 
+    /** Whether a count of its keys has every row that it will hold: no patch adds any, and no sample stands for a join above it. */
+    boolean areAllRowsCounted(StoreId store) {
+        List<StoreInput> inputs = scope.added().getOrDefault(store, List.of());
+        return scope.holderOf(store).isPresent()
+                ? scope.isLive(store) && inputs.isEmpty()
+                : scope.store(store) instanceof Store.Index
+                        && inputs.stream()
+                                .allMatch(input -> input.flow().source() instanceof Source.Stored(StoreId read)
+                                        && areAllRowsCounted(read));
+    }
+
     boolean isFork(StoreId store) {
         return !scope.isLive(store) && scope.holderOf(store).isPresent();
     }

@@ -65,23 +65,29 @@ final class PairCount {
         return wanted;
     }
 
-    /** Zero where the samples, or the stores' keys, leave no room for a surprise. */
-    double ofRows(Source.Joined join, JoinSample.Stored left, JoinSample.Stored right, double sampled) {
+    /** None where the samples, or the stores' keys, leave no room for a surprise. */
+    JoinSample.Bounds ofRows(Source.Joined join, JoinSample.Stored left, JoinSample.Stored right, double sampled) {
         boolean findsOne = right.unique() || !join.kind().keepsRightColumns();
         double most = (findsOne ? 1 : right.rows().size()) * left.rows().size();
         most = left.unique() ? Math.min(most, right.rows().size()) : most;
         if (most <= 2 * sampled || (left.rows().isWhole() && right.rows().isWhole())) {
-            return 0;
+            return JoinSample.Bounds.NONE;
         }
         Optional<KeyHistogram> lefts = origins.rowsOf(join, JoinSample.pairable(join, true));
         Optional<KeyHistogram> rights = partnersOnTheRight(join);
-        return Math.min(most, pairs(lefts, rights).orElseGet(() -> {
+        double least = Math.min(most, pairs(lefts, rights).orElseGet(() -> {
             // Either side that is known by a sample alone may have the other's largest key.
             boolean guessesLeft = lefts.isEmpty();
             double guess =
                     (guessesLeft ? left : right).rows().isWhole() ? 0 : ofLargestKey(guessesLeft ? rights : lefts);
             return Math.max(guess, ofLargeKeysOfGroups(join));
         }));
+        boolean missesNoRow = join.kind().keepsRightColumns() && join.stores().allMatch(origins::areAllRowsCounted);
+        return lefts.flatMap(some -> rights.map(some::pairsWith))
+                .filter(_ -> missesNoRow)
+                .map(pairs -> new JoinSample.Bounds(
+                        least, Math.max(least, pairs.expected() + DEVIATIONS_OF_A_SURE_COUNT * pairs.deviation())))
+                .orElse(JoinSample.Bounds.NONE.atLeast(least));
     }
 
     /** Where the join's key is only a part of the key of new groups. */

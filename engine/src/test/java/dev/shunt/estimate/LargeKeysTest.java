@@ -64,6 +64,22 @@ class LargeKeysTest {
         }
     }
 
+    /** Of the key's 100 rows, a sample draws up to twice its share, and would make four times the pairs of that. */
+    @Test
+    void aRareKeyThatIsDrawnTooOften() {
+        rig.lookAsCloselyAsANode();
+        rig.load("scans", 20_000, id -> new Object[] {id, id + 1, 0L, 0L});
+
+        for (long place = 0; place < 60; place++) {
+            long rare = place;
+            Plan plan = rig.plan(with("""
+                    WITH some_scans AS (SELECT id, CASE WHEN id / 100 = %d THEN -1 ELSE depot END AS k FROM scans WHERE id / 100 = %<d OR id %% 41 = 0)
+                    SELECT a.id %% 9973 AS one, b.id %% 9973 AS other, count(*) FROM some_scans a JOIN some_scans b USING (k) GROUP BY 1, 2""".formatted(rare)));
+
+            assertThat(estimate(plan)).as("at %d", place).isBetween(5_500L, 14_000L);
+        }
+    }
+
     private static Object[] scanOfRound(long id, long round) {
         boolean rare = id / 100 == 77;
         return new Object[] {id, rare ? 0L : id + 1, round, rare || id % 41 == 0 ? 1L : 0L};

@@ -13,7 +13,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.DoubleUnaryOperator;
+import java.util.function.DoubleFunction;
 import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
@@ -47,8 +47,18 @@ public record JoinSample(
      */
     public record Stored(Store store, Sample rows, boolean unique) {}
 
-    /** {@code counted} takes the pairs that the samples show, and gives how many there are known to be at least. */
-    public static JoinSample of(Source.Joined join, Stored leftStore, Stored rightStore, DoubleUnaryOperator counted) {
+    /** What a count of the keys has shown of a join's pairs. */
+    public record Bounds(double least, double most) {
+        public static final Bounds NONE = new Bounds(0, Double.POSITIVE_INFINITY);
+
+        public Bounds atLeast(double pairs) {
+            return new Bounds(Math.max(least, pairs), Math.max(most, pairs));
+        }
+    }
+
+    /** {@code counted} is given the pairs that the samples show. */
+    public static JoinSample of(
+            Source.Joined join, Stored leftStore, Stored rightStore, DoubleFunction<Bounds> counted) {
         Side left = Side.of(join.left(), leftStore, join.keyWidth());
         Side right = Side.of(join.right(), rightStore, join.keyWidth());
         var common = new LinkedHashSet<List<Object>>();
@@ -77,7 +87,13 @@ public record JoinSample(
         // A count has applied the conditions that read only one side.
         Expression ofSides = Expressions.and(List.of(conditionOn(join, true), conditionOn(join, false)));
         double shown = seen.where(ofSides).size();
-        double missed = counted.applyAsDouble(shown) - shown;
+        Bounds bounds = counted.apply(shown);
+        if (shown > bounds.most) {
+            // A key that was drawn too often has too many pairs by the square of that.
+            seen = seen.scaled(bounds.most / shown);
+            pairs *= bounds.most / shown;
+        }
+        double missed = bounds.least - shown;
         Sample unseen =
                 missed < 1 ? Sample.EMPTY : anyPairs(left, right).where(ofSides).resized(missed);
         Sample all = unseen.rows().isEmpty() ? seen : seen.plus(unseen);
