@@ -40,7 +40,7 @@ Both stayed on branches, which were not kept. They were designed again, as [the 
 
 ### Leads that nobody has followed
 - Small backfills wait behind longer chains. On forty machines one of 0.15 core-seconds lasted 46 s.
-- By reading, admission is told only of writers in the queue, and not of those whose answers are withheld. It may then take a busy cluster for an idle one.
+- By reading, admission is told only of writers in the queue, and not of those whose answers are withheld. It may then take a busy cluster for an idle one. Since shown and fixed (`BusyEpochsTest`).
 - By reading, a proxy that rejects most voters' connections could set off an early election against a live leader.
 - With other seeds, `OverrunTest` logged `SetAsideStores` twice.
-- `AdmissionIT.countsThePairsOfARareKey` can fail high: 3 of 400 layouts of runs gave an estimate over its limit.
+- `AdmissionIT.countsThePairsOfARareKey` can fail high: 3 of 400 layouts of runs gave an estimate over its limit. Since fixed: the count of keys was only a floor under the sample, and is now also its ceiling where it misses no row (`LargeKeysTest.aRareKeyThatIsDrawnTooOften`).

@@ -16,8 +16,8 @@ The other five faults of `borrowers` each hit a follower in mid-loan: its log ha
 ## Found in the logs, and judged by no promise
 | | What happened | Cause |
 |---|---|---|
-| **A check passed its time limit** | Change 5 of `borrowers` was built in 8 s, and went live after 183 s. The sample compared neither of its two views, and the check on real keys then took 174 s. `SpotCheckRun.timeForScans` allows the estimate's bound, which was 39 s | **Open.** Both views came out decided, so the limit did not stop them. The check began during a cut link, and a handover came 3 s in. The filter is costly on purpose. Of 24 such checks, the next longest took 2.1 s. `5fce58b9` changed this path, but the release was not tried |
-| **The warm-up often stops early** | 40 of 84 ended with "too much work". 23 ran to their end on the node's own rows, 18 on made-up ones, and 3 gave way to leading | `Practice.MOST_ENTRIES_FOR_A_ROW`, from `8d8d2113`, is too low for the check's graphs. The node then counts as warm. The cost was not measured |
+| **A check passed its time limit** | Change 5 of `borrowers` was built in 8 s, and went live after 183 s. The sample compared neither of its two views, and the check on real keys then took 174 s. `SpotCheckRun.timeForScans` allows the estimate's bound, which was 39 s | **Fixed.** The limit interrupts the thread, a remote scan turns that into an error and clears the flag, and the check took the error for "undecided" and went on to its next, dearer attempt (`SpotCheckTest.itEndsWithTheFirstScanThatIsCancelled`; found by reading, and the scenario was not run again). Both views came out decided. The check began during a cut link, and a handover came 3 s in. The filter is costly on purpose. Of 24 such checks, the next longest took 2.1 s. `5fce58b9` changed this path, but the release was not tried |
+| **The warm-up often stops early** | 40 of 84 ended with "too much work". 23 ran to their end on the node's own rows, 18 on made-up ones, and 3 gave way to leading | `Practice.MOST_ENTRIES_FOR_A_ROW`, from `8d8d2113`, was passed as steps, of which an entry takes 16, and a graph got no more for having more stores. **Fixed:** it now has an epoch's own limit (`EngineWarmUpTest`) |
 
 ## What the check does not show
 - Its views have no `DISTINCT`, percentile, stacked windows or join on a range. So no real node failed under those new stores here.

@@ -1,6 +1,7 @@
 package dev.shunt.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
@@ -26,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
@@ -40,13 +42,7 @@ class EngineWarmUpTest {
             CREATE INDEX of_shop ON sales (shop);
             """;
 
-    private final GraphVersion live = new Planner()
-            .plan(
-                    GraphVersion.EMPTY,
-                    List.of(new SourceFile("graph.sql", GRAPH)),
-                    new PlanOptions(false, false, false, Optional.empty()),
-                    1)
-            .next();
+    private final GraphVersion live = versionOf(GRAPH);
     private final byte[] sent = Codec.encodeCompressed(EngineExercise.of(live));
 
     @Test
@@ -85,6 +81,45 @@ class EngineWarmUpTest {
                 assertThat(practice.bytesAfterNextEpoch()).isGreaterThan(atFirst);
             }
         }
+    }
+
+    @Test
+    void aGraphOfManyViewsIsNotTooMuchWork() {
+        String views = IntStream.range(2, 42)
+                .mapToObj(
+                        "CREATE MATERIALIZED VIEW v%d AS SELECT id / %<d AS k, max(amount) FROM sales GROUP BY 1;"
+                                ::formatted)
+                .collect(Collectors.joining());
+
+        assertThat(practise(versionOf(GRAPH + views))).isGreaterThan(3_000);
+    }
+
+    @Test
+    void butOneThatMultipliesItsRowsIs() {
+        String view =
+                "CREATE MATERIALIZED VIEW pairs AS SELECT a.id + 1000 * b.id AS k, count(*) FROM sales a, sales b GROUP BY 1;";
+
+        assertThatThrownBy(() -> practise(versionOf(GRAPH + view))).hasMessageContaining("too much work");
+    }
+
+    /** Returns the changes that it made. The version must have the live one's tables. */
+    private int practise(GraphVersion version) {
+        try (var replica = new MemoryState()) {
+            fill(replica, 1_000);
+            try (var practice = new Practice(EngineExercise.of(version), Map.of(new ShardId(0), replica), 1 << 20)) {
+                return IntStream.range(0, 22).map(_ -> practice.runEpoch()).sum();
+            }
+        }
+    }
+
+    private static GraphVersion versionOf(String graph) {
+        return new Planner()
+                .plan(
+                        GraphVersion.EMPTY,
+                        List.of(new SourceFile("graph.sql", graph)),
+                        new PlanOptions(false, false, false, Optional.empty()),
+                        1)
+                .next();
     }
 
     @Test

@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -48,7 +49,7 @@ public final class Practice implements AutoCloseable {
     /** The first epochs take only one row in so many, so that a graph which multiplies rows shows that while they are few. */
     private static final List<Integer> FIRST_STRIDES = List.of(SLICES * SLICES * SLICES, SLICES * SLICES);
 
-    /** An epoch fails if it changes more. */
+    /** An epoch fails if it changes more, beyond what its writes explain in each store. */
     private static final int MOST_ENTRIES_FOR_A_ROW = 20;
 
     private final Dataflow dataflow;
@@ -128,7 +129,7 @@ public final class Practice implements AutoCloseable {
     public int runEpoch() {
         var changes = new ArrayList<RowChange>();
         rows.forEach((table, own) -> addChanges(table, own, changes));
-        Rehearser.guarded(() -> compute(ShardWrites.byShard(changes, NODES.size())));
+        Rehearser.guarded(() -> compute(changes));
         for (MemoryState state : states) {
             state.seal().close();
             if (epoch % EPOCHS_BETWEEN_CHECKPOINTS == 0) {
@@ -158,14 +159,16 @@ public final class Practice implements AutoCloseable {
                 table.keyColumns().stream().map(slot -> row[slot]).toArray());
     }
 
-    private List<EpochOutcome> compute(Map<ShardId, ShardWrites> changes) {
+    private List<EpochOutcome> compute(List<RowChange> writes) {
         epoch++;
         BuildStatus agreed = engines.stream()
                 .map(engine -> engine.poll(0))
                 .reduce(BuildStatus::and)
                 .orElseThrow();
         var order = BuildOrder.scanning(agreed, Integer.MAX_VALUE);
-        var limit = new WorkLimit(0, (long) MOST_ENTRIES_FOR_A_ROW * rowCount());
+        WorkLimit limit = WorkLimit.of(writes.size(), (long) MOST_ENTRIES_FOR_A_ROW * rowCount())
+                .allowing(Optional.empty());
+        Map<ShardId, ShardWrites> changes = ShardWrites.byShard(writes, NODES.size());
         List<CompletableFuture<EpochOutcome>> outcomes = engines.stream()
                 .map(engine -> engine.run(epoch, dataflow, changes, order, limit))
                 .toList();

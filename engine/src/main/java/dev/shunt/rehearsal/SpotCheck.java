@@ -82,7 +82,7 @@ public final class SpotCheck {
     /**
      * Compares quickly if the allowance suffices. Otherwise the shards scan as many rows as it takes, until the thread is interrupted.
      *
-     * @throws SqlException if the snapshot has lost its point
+     * @throws SqlException if the snapshot has lost its point, or the thread is interrupted
      */
     public Outcome compare(ViewDefinition view) {
         Outcome quick = compareQuickly(view);
@@ -119,7 +119,7 @@ public final class SpotCheck {
     /**
      * Compares within the allowance, which each view draws on only once.
      *
-     * @throws SqlException if the snapshot has lost its point
+     * @throws SqlException if the snapshot has lost its point, or the thread is interrupted
      */
     public Outcome compareQuickly(ViewDefinition view) {
         if (!withinAllowance.containsKey(view.name())) {
@@ -138,7 +138,7 @@ public final class SpotCheck {
     /**
      * Compares on the keys of these rows, if all its inputs can be read by key. It draws on the allowance, and scans nothing.
      *
-     * @throws SqlException if the snapshot has lost its point
+     * @throws SqlException if the snapshot has lost its point, or the thread is interrupted
      */
     public Outcome compareByKeys(ViewDefinition view, List<Object[]> examples) {
         Snapshot byKey = bounded(allowance, Optional.empty(), Use.BY_KEY);
@@ -163,7 +163,7 @@ public final class SpotCheck {
         try {
             return Rehearser.guarded(comparison);
         } catch (SqlException failure) {
-            rethrowIfLost(failure);
+            rethrowIfLostOrStopped(failure);
             LOG.debug("could not compare {}: {}", view.name(), failure.getMessage());
         } catch (BackgroundGuard.Overrun tooMuch) {
             LOG.debug("could not compare {}", view.name(), tooMuch);
@@ -236,7 +236,7 @@ public final class SpotCheck {
                 first.add(row);
             }
         } catch (SqlException failure) {
-            rethrowIfLost(failure);
+            rethrowIfLostOrStopped(failure);
         }
         return first;
     }
@@ -284,8 +284,9 @@ public final class SpotCheck {
         return new QueryRunner(new MemoryAllowance(PlainEvaluation.MOST_BYTES)).run(query, List.of(), rows);
     }
 
-    private static void rethrowIfLost(SqlException failure) {
-        if (failure.state() == SqlState.SERIALIZATION_FAILURE) {
+    /** A scan that was interrupted has cleared the thread's flag, so nothing would stop a further attempt. */
+    private static void rethrowIfLostOrStopped(SqlException failure) {
+        if (failure.state() == SqlState.SERIALIZATION_FAILURE || failure.state() == SqlState.QUERY_CANCELED) {
             throw failure;
         }
     }

@@ -9,15 +9,20 @@ import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.rehearsal.SpotCheck.Outcome;
 import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -180,6 +185,32 @@ class SpotCheckTest {
             assertThat(check.compare(planner.read(graph(view)).views().getFirst()))
                     .isEqualTo(new Outcome.Same());
             assertThat(snapshot.rowsScanned()).isBetween((long) ORDERS, ORDERS * 3L / 2);
+        }
+    }
+
+    /** A scan of a remote shard reports an interrupt so, and clears it. */
+    @Test
+    void itEndsWithTheFirstScanThatIsCancelled() {
+        start("TABLE shops");
+        String view = "SELECT amount, count(*) FROM orders GROUP BY amount";
+        Plan plan = plan(view);
+        rig.fill(plan.transition(), 10_000);
+
+        try (Snapshot snapshot = rig.snapshot(plan.next().catalog())) {
+            var isCancelled = new AtomicBoolean(true);
+            Set<StoreId> all = plan.transition().storesById().keySet();
+            var stopped = new NextSnapshot(snapshot, all, Optional.of((flow, keyPrefix) -> {
+                if (flow.source().stores().anyMatch(live.next().dataflow().storesById()::containsKey)
+                        && isCancelled.getAndSet(false)) {
+                    throw new SqlException(SqlState.QUERY_CANCELED, "canceling statement due to user request");
+                }
+                return snapshot.scan(flow, keyPrefix);
+            }));
+            var check = new SpotCheck(stopped, all, 100_000);
+
+            assertThatThrownBy(() ->
+                            check.compare(planner.read(graph(view)).views().getFirst()))
+                    .hasMessageContaining("canceling");
         }
     }
 
