@@ -134,6 +134,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Upkeep is priced against what it replaces (Q1, ST1)](upkeep-against-what-it-replaces.md)
 - [Fewer passes in a migration](fewer-passes.md)
 - [A patch starts from the rows that differ](patches-from-what-differs.md)
+- [A new column is written beside the runs that lack it](further-columns.md)
 - [Grants](grants.md)
 - [Slower machines lead fewer shards](leaders-by-speed.md), and what replaced that: [any replica scans pieces of a backfill](pieces-on-any-replica.md)
 - [Room to grow: what more shards cost](room-to-grow.md)

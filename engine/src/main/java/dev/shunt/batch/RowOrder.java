@@ -70,8 +70,13 @@ public record RowOrder(List<Part> parts) {
 
     /** And then by the first {@code width} columns, as one encoded row. */
     public RowOrder thenByRow(int width) {
+        return thenByRow(width, width);
+    }
+
+    /** The same for rows that had only {@code firstWidth} columns when the first of them were stored. */
+    public RowOrder thenByRow(int firstWidth, int width) {
         var all = new ArrayList<>(parts);
-        all.add(new Width(width));
+        all.add(new Width(firstWidth));
         for (int column = 0; column < width; column++) {
             all.add(new Exact(column));
         }

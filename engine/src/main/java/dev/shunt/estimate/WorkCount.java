@@ -63,8 +63,9 @@ final class WorkCount {
             return Steps.CHANGE + expressionSteps + writes.ofAChange() * Steps.WRITE;
         }
 
+        /** Those that a backfill handles. */
         private int columns() {
-            return input.flow().columns().size();
+            return (int) Math.ceil(input.flow().columns().size() * writes.filledShare());
         }
     }
 
@@ -406,8 +407,8 @@ final class WorkCount {
         double keysOfEach = fill.isPresent() ? uncancelled * edge.writes.keys() : keysOfEach(edge, migrated.rows());
         double stored =
                 edge.writes.keys() == 0 ? 0 : migrated.rows() * keysOfEach * edge.writes.stored() / edge.writes.keys();
-        double rowBytes = edge.writes.rowBytes();
-        work.rowBytes = Math.max(work.rowBytes, rowBytes);
+        work.rowBytes = Math.max(work.rowBytes, edge.writes.rowBytes());
+        double rowBytes = edge.writes.rowBytes() * edge.writes.filledShare();
         work.steps += rows * edge.writes.shuffled() * Steps.text(edge.columns(), rowBytes);
         work.rowsWritten += stored == 0 ? 0 : stored * edge.writes.reported() / edge.writes.stored();
         work.storedBytes += stored

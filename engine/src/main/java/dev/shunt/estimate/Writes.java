@@ -3,6 +3,7 @@ package dev.shunt.estimate;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.dataflow.Widening;
 import dev.shunt.estimate.sample.KeyCounts;
 import dev.shunt.estimate.sample.PackedSize;
 import dev.shunt.estimate.sample.Sample;
@@ -12,6 +13,7 @@ import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;
+import java.util.function.ToDoubleFunction;
 import java.util.stream.IntStream;
 
 /**
@@ -24,6 +26,7 @@ import java.util.stream.IntStream;
  * @param keys the store's rows that these are part of
  * @param ofAChange what the same rows write if they come as changes, a few in each epoch
  * @param rowBytes what a stored row takes in a file
+ * @param filledShare the part of that which a backfill writes. It is less than all only for a store that gains columns
  */
 record Writes(
         double aggregated,
@@ -32,7 +35,8 @@ record Writes(
         double reported,
         double keys,
         double ofAChange,
-        double rowBytes) {
+        double rowBytes,
+        double filledShare) {
     /** About how many rows a shard feeds in an epoch. */
     private static final double ROWS_OF_AN_EPOCH = 100_000;
 
@@ -60,26 +64,23 @@ record Writes(
             if (store instanceof Store.Ranking ranking) {
                 columns.addAll(ranking.appendedSortValues());
             }
+            ToDoubleFunction<List<Expression>> bytes = some -> PackedSize.ofRow(
+                    given, some, contents.sharingPrefixes(input), rows, contents.keysAmong(store, input), shards);
+            double rowBytes = bytes.applyAsDouble(columns);
+            // The new columns may be written twice: first with those that decide them, and then alone.
+            double filledBytes = store.widening()
+                    .flatMap(Widening::origin)
+                    .map(origin -> bytes.applyAsDouble(origin.withoutOwn(columns))
+                            + bytes.applyAsDouble(columns.subList(origin.width(), columns.size())))
+                    .orElse(rowBytes);
             return new Writes(
-                    rows,
-                    rows,
-                    rows,
-                    rows,
-                    rows,
-                    rows,
-                    PackedSize.ofRow(
-                            given,
-                            columns,
-                            contents.sharingPrefixes(input),
-                            rows,
-                            contents.keysAmong(store, input),
-                            shards));
+                    rows, rows, rows, rows, rows, rows, rowBytes, filledBytes < rowBytes ? filledBytes / rowBytes : 1);
         }
         Sample fed = new Sample(given.rows().stream()
                 .filter(row -> addsAnything(row, groups.keyWidth()))
                 .toList());
         if (fed.rows().isEmpty()) {
-            return new Writes(0, 0, 0, 0, 0, 0, 0);
+            return new Writes(0, 0, 0, 0, 0, 0, 0, 1);
         }
         // A sample seldom meets one of very many groups twice. But only the first accumulator makes new ones.
         double held = contents.heldRows(store.id());
@@ -105,7 +106,7 @@ record Writes(
         double rowBytes = stored == 0 ? 0 : bytes / stored;
         if (retractsOrigin(groups, input)) {
             // These meet the groups that are computed again, and can only cancel their rows. How many is not known.
-            return new Writes(fed.size(), shuffled, 0, 0, 0, 0, rowBytes);
+            return new Writes(fed.size(), shuffled, 0, 0, 0, 0, rowBytes, 1);
         }
         double epochs = Math.ceil(sourceRows / (ROWS_OF_AN_EPOCH * shards));
         double changed = Math.min(met(count, fed.size(), epochs), new KeyCounts(fed, groups.keyColumns()).keysOfRuns());
@@ -116,7 +117,8 @@ record Writes(
                 largest / sharers,
                 count / sharers,
                 Math.max(stored, changed / sharers),
-                rowBytes);
+                rowBytes,
+                1);
     }
 
     private static boolean retractsOrigin(Store.Groups groups, StoreInput input) {
@@ -139,7 +141,8 @@ record Writes(
                 reported / rows,
                 keys / rows,
                 ofAChange / rows,
-                rowBytes);
+                rowBytes,
+                filledShare);
     }
 
     /** The totals have a row for each group, and any other accumulator one for each of its values. */

@@ -59,7 +59,7 @@ final class KeySearch {
 
     /** Looks for the candidates from one place up to another. */
     void search(RunBlock next, int first, int last) {
-        block = next.columns();
+        block = plain ? WidenedColumns.firstOf(next.columns()) : next.columns();
         Arrays.fill(found, first, last, SortedColumns.rows(0, next.rows()));
         int part = 0;
         for (; plain && part < values.length; part++) {

@@ -39,6 +39,11 @@ public abstract class Run {
         return 0;
     }
 
+    /** What it lies in, each of which is on the heap or in one file. Only a {@link WidenedRun} has several. */
+    public List<Run> parts() {
+        return List.of(this);
+    }
+
     /** Writes it in the form that a {@link PackedRun} reads. */
     public abstract RunSummary writeTo(RunWriter.Output output);
 

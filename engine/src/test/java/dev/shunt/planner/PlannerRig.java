@@ -29,6 +29,8 @@ import dev.shunt.sql.StatementBinder;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.MemorySnapshot;
 import dev.shunt.testing.Postgres;
+import dev.shunt.trace.Run;
+import dev.shunt.trace.Space;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.ValueText;
 import java.sql.Connection;
@@ -39,6 +41,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** The planner and the engine, with a PostgreSQL database that is given the same rows. */
 final class PlannerRig implements AutoCloseable {
@@ -159,6 +162,14 @@ final class PlannerRig implements AutoCloseable {
                                 new Flow(new Source.Stored(store.id()), Expression.TRUE, List.of(), Expression.ONE))
                         .size())
                 .sum();
+    }
+
+    /** Those of all stores, on all shards. */
+    Stream<Run> runs() {
+        return engine.states().stream()
+                .flatMap(state -> running.stores().stream()
+                        .flatMap(store -> state.traces(Space.of(store.id())).values().stream()))
+                .flatMap(trace -> trace.runs().stream());
     }
 
     private List<Write> wholeTables() {

@@ -61,8 +61,11 @@ public sealed interface Store {
                         index.mostListed,
                         index.order,
                         List.of(),
-                        Optional.empty());
-            case Ranking ranking -> ranking.with(id, List.of(), Optional.empty());
+                        Optional.empty(),
+                        index.widening.map(Widening::withoutOrigin));
+            case Ranking ranking ->
+                ranking.with(id, List.of(), Optional.empty())
+                        .withWidening(ranking.widening.map(Widening::withoutOrigin));
             case Check _ -> new Check(id, List.of(), Optional.empty());
             case Output output -> output.with(id, List.of());
         };
@@ -71,6 +74,21 @@ public sealed interface Store {
     /** A store whose contents are a function of the rows fed to it. */
     sealed interface Derived extends Store {
         List<StoreInput> inputs();
+
+        /** Present for an index or a ranking that has gained columns without being written again. */
+        default Optional<Widening> widening() {
+            return Optional.empty();
+        }
+
+        /** The narrower store whose runs its backfill takes. */
+        default Optional<StoreId> widenedFrom() {
+            return widening().flatMap(Widening::origin).map(Widening.Origin::store);
+        }
+
+        /** The width that its stored positions name, if its rows have this one. */
+        default int firstWidth(int width) {
+            return widening().map(Widening::firstWidth).orElse(width);
+        }
     }
 
     /**
@@ -125,8 +143,29 @@ public sealed interface Store {
             OptionalInt mostListed,
             Optional<IndexOrder> order,
             List<StoreInput> inputs,
-            Optional<StoreId> forkOf)
+            Optional<StoreId> forkOf,
+            @Since(6) Optional<Widening> widening)
             implements Derived {
+        /** One that has the columns with which it was built. */
+        public Index(
+                StoreId id,
+                int keyWidth,
+                int partitionWidth,
+                OptionalInt mostListed,
+                Optional<IndexOrder> order,
+                List<StoreInput> inputs,
+                Optional<StoreId> forkOf) {
+            this(id, keyWidth, partitionWidth, mostListed, order, inputs, forkOf, Optional.empty());
+        }
+
+        public Index with(StoreId otherId, List<StoreInput> otherInputs, Optional<StoreId> origin) {
+            return new Index(otherId, keyWidth, partitionWidth, mostListed, order, otherInputs, origin, widening);
+        }
+
+        public Index withWidening(Optional<Widening> other) {
+            return new Index(id, keyWidth, partitionWidth, mostListed, order, inputs, forkOf, other);
+        }
+
         /** One for a join. */
         public Index(
                 StoreId id,
@@ -167,7 +206,8 @@ public sealed interface Store {
             List<StoreInput> inputs,
             Optional<StoreId> forkOf,
             @Since(6) Optional<WindowStack> stack,
-            @Since(6) Optional<Boolean> sortsInPlace)
+            @Since(6) Optional<Boolean> sortsInPlace,
+            @Since(6) Optional<Widening> widening)
             implements Derived {
         /** One that stores the keys of its order apart. */
         public Ranking(
@@ -179,7 +219,18 @@ public sealed interface Store {
                 OptionalLong limit,
                 List<StoreInput> inputs,
                 Optional<StoreId> forkOf) {
-            this(id, keyWidth, kind, window, order, limit, inputs, forkOf, Optional.empty(), Optional.empty());
+            this(
+                    id,
+                    keyWidth,
+                    kind,
+                    window,
+                    order,
+                    limit,
+                    inputs,
+                    forkOf,
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty());
         }
 
         /** One without a window. */
@@ -195,20 +246,36 @@ public sealed interface Store {
         }
 
         public Ranking with(StoreId otherId, List<StoreInput> otherInputs, Optional<StoreId> origin) {
-            return new Ranking(otherId, keyWidth, kind, window, order, limit, otherInputs, origin, stack, sortsInPlace);
+            return new Ranking(
+                    otherId, keyWidth, kind, window, order, limit, otherInputs, origin, stack, sortsInPlace, widening);
         }
 
         public Ranking withLimit(OptionalLong other) {
-            return new Ranking(id, keyWidth, kind, window, order, other, inputs, forkOf, stack, sortsInPlace);
+            return new Ranking(id, keyWidth, kind, window, order, other, inputs, forkOf, stack, sortsInPlace, widening);
         }
 
         public Ranking withStack(WindowStack other) {
             return new Ranking(
-                    id, keyWidth, kind, window, order, limit, inputs, forkOf, Optional.of(other), sortsInPlace);
+                    id,
+                    keyWidth,
+                    kind,
+                    window,
+                    order,
+                    limit,
+                    inputs,
+                    forkOf,
+                    Optional.of(other),
+                    sortsInPlace,
+                    widening);
         }
 
         public Ranking sortingInPlace() {
-            return new Ranking(id, keyWidth, kind, window, order, limit, inputs, forkOf, stack, Optional.of(true));
+            return new Ranking(
+                    id, keyWidth, kind, window, order, limit, inputs, forkOf, stack, Optional.of(true), widening);
+        }
+
+        public Ranking withWidening(Optional<Widening> other) {
+            return new Ranking(id, keyWidth, kind, window, order, limit, inputs, forkOf, stack, sortsInPlace, other);
         }
 
         /** The values that follow a fed row where it is stored. */

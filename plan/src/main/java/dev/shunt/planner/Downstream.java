@@ -78,11 +78,11 @@ public final class Downstream {
         return new Upkeep(dataflow).upstreamOf(stores);
     }
 
-    /** The stores that it is computed from, or starts as a fork of. */
+    /** The stores that it is computed from, starts as a fork of, or is widened from. */
     public static Stream<StoreId> originsOf(Store store) {
         return store instanceof Store.Derived derived
                 ? Stream.concat(
-                        derived.forkOf().stream(),
+                        derived.forkOf().or(derived::widenedFrom).stream(),
                         derived.inputs().stream()
                                 .flatMap(input -> input.flow().source().stores()))
                 : Stream.empty();

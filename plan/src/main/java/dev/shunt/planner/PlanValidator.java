@@ -61,7 +61,7 @@ final class PlanValidator {
         for (Store store : next.dataflow().stores()) {
             require(
                     !(store instanceof Store.Derived derived)
-                            || (derived.forkOf().isEmpty()
+                            || (derived.forkOf().or(derived::widenedFrom).isEmpty()
                                     && derived.inputs().stream()
                                             .allMatch(input -> input.fill().isEmpty())),
                     store.id(),
@@ -81,6 +81,11 @@ final class PlanValidator {
                                 live.get(origin) instanceof Store.Derived old && Stores.sameShape(old, derived),
                                 store.id(),
                                 "is a fork of no live store of its shape"));
+                derived.widenedFrom()
+                        .ifPresent(origin -> require(
+                                earlier.get(origin) instanceof Store.Derived old && Stores.sameShape(old, derived),
+                                store.id(),
+                                "is widened from no store of its shape"));
                 derived.inputs().forEach(input -> check(derived, input));
             }
             require(earlier.put(store.id(), store) == null, store.id(), "is listed twice");

@@ -214,6 +214,7 @@ final class Planning {
                 designed.blueprint.designs(),
                 design -> refreshed.contains(design.view()) || storedAnew.contains(design.id()),
                 new Abstentions(stopping, precautions.avoided(), precautions.notForked(), notRecomputed),
+                featureLevel,
                 this::takeNumber);
     }
 

@@ -143,7 +143,9 @@ final class RebuildPlanning {
     private Plan freeze(SortedSet<String> frozen, Set<StoreId> stopped) {
         Set<StoreId> read = readBy(frozen);
         Set<StoreId> forked = green.transition().stores().stream()
-                .flatMap(store -> store instanceof Store.Derived derived ? derived.forkOf().stream() : Stream.empty())
+                .flatMap(store -> store instanceof Store.Derived derived
+                        ? derived.forkOf().or(derived::widenedFrom).stream()
+                        : Stream.empty())
                 .collect(Collectors.toSet());
         int nextNumber = green.nextFreeNumber();
         var images = new LinkedHashMap<StoreId, StoreId>();

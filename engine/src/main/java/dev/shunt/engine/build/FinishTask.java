@@ -2,9 +2,12 @@ package dev.shunt.engine.build;
 
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.engine.program.Backfill;
+import dev.shunt.engine.program.FurtherColumns;
 import dev.shunt.operator.BatchCursors;
+import dev.shunt.operator.PartShape;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.trace.Trace;
+import dev.shunt.trace.TraceWidener;
 import dev.shunt.work.Credits;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
@@ -30,12 +33,38 @@ final class FinishTask implements BuildTask {
         shard.parts().forEach((name, trace) -> merges.put(name, new RunMerge(trace, shard.snapshot.runs(), work)));
         var all = new ArrayList<Supplier<BatchCursor>>();
         merges.values().forEach(merge -> all.add(() -> merge));
+        all.add(this::gather);
         all.add(this::giveToStore);
         steps = BatchCursors.inTurn(all);
     }
 
-    private BatchCursor giveToStore() {
+    private BatchCursor gather() {
         merges.forEach((name, merge) -> parts.put(name, merge.merged()));
+        return owner.backfill.further().map(this::widen).orElse(BatchCursor.NONE);
+    }
+
+    /** The scans have given only the new columns, which now go beside the narrower store's runs. */
+    private BatchCursor widen(FurtherColumns further) {
+        var widener = new TraceWidener(
+                traceOf(
+                        further.narrow(),
+                        shard.snapshot.now().get(further.origin().store())),
+                traceOf(further.values(), parts),
+                further.wide().rows(),
+                shard.snapshot.runs(),
+                work);
+        return BatchCursors.inTurn(List.of(() -> widener, () -> {
+            parts.clear();
+            parts.put(further.wide().name(), widener.widened());
+            return BatchCursor.NONE;
+        }));
+    }
+
+    private static Trace traceOf(PartShape part, Map<String, Trace> state) {
+        return state.getOrDefault(part.name(), Trace.empty(part.rows()));
+    }
+
+    private BatchCursor giveToStore() {
         parts.values().removeIf(trace -> trace.runs().isEmpty());
         Backfill backfill = owner.backfill;
         if (!backfill.stopsItsStore() || parts.isEmpty()) {

@@ -5,7 +5,6 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.guard.ShardGuard;
 import dev.shunt.engine.guard.StoreFailure;
 import dev.shunt.engine.program.Backfill;
-import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.PartShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.trace.Run;
@@ -59,11 +58,7 @@ final class RunningBackfill {
         this.backfill = backfill;
         this.migration = migration;
         firstEpoch = epoch;
-        parts = backfill.inputs()
-                .flatMap(input -> backfill.target().operator().inputs(input).stream())
-                .map(BatchInput::shape)
-                .distinct()
-                .toList();
+        parts = backfill.parts();
         links = new ShuffleLinks(builder.memory);
         open = new ScanRange(epoch);
         scansLeft = backfill.passes().size() * builder.led.size();

@@ -145,7 +145,7 @@ final class ScanPlan {
         var places = new HashMap<PartShape, Integer>();
         for (StoreInput own : member.inputs().toList()) {
             var input = own.with(flows.get(readers.size()));
-            var flow = new CompiledFlow(input, running.backfill.target().operator(), compiler);
+            CompiledFlow flow = running.backfill.compile(input, compiler);
             for (PartShape part : flow.parts()) {
                 if (places.putIfAbsent(part, targets.size()) == null) {
                     targets.add(new Target(running, running.parts.indexOf(part), new AtomicInteger()));

@@ -22,7 +22,10 @@ record SortTask(ShuffleMemory memory, RunningBackfill owner, ChunkPile pile) imp
     public boolean step() {
         BatchShape shape = owner.parts.get(pile.part).rows();
         try (WorkContext work = owner.newWork()) {
-            RunStore.Output run = owner.built(pile.shard).snapshot.runs().create(shape, work);
+            RunStore.Output run = (isReadAtOnce()
+                            ? RunStore.HEAP
+                            : owner.built(pile.shard).snapshot.runs())
+                    .create(shape, work);
             if (!memory.hasRoomForRuns()) {
                 run.spill();
             }
@@ -32,6 +35,11 @@ record SortTask(ShuffleMemory memory, RunningBackfill owner, ChunkPile pile) imp
             memory.endSort(pile);
         }
         return false;
+    }
+
+    /** The values of further columns are only on their way to those. Once the scans have ended, a file would save no work. */
+    private boolean isReadAtOnce() {
+        return owner.backfill.further().isPresent() && !owner.hasPiecesLeft() && memory.hasRoomForRuns();
     }
 
     @Override

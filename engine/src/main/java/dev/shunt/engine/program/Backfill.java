@@ -4,9 +4,13 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.expression.vector.VectorCompiler;
+import dev.shunt.operator.BatchInput;
+import dev.shunt.operator.PartShape;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -25,6 +29,7 @@ import java.util.stream.Stream;
  *     their origins whenever they are made. So when this starts, its store is forked anew, and the held inputs are owed only what the
  *     forks above differ in from their origins, and none of the writes since the migration's start
  * @param catchesUp whether the store has been built, and is owed only the changes that it has missed since
+ * @param further present if it takes the runs of a narrower store, as that stands in its snapshot, and adds only columns
  */
 public record Backfill(
         BackfillId id,
@@ -34,7 +39,8 @@ public record Backfill(
         List<Pass> passes,
         Set<BackfillId> awaited,
         Map<StoreId, StoreId> origins,
-        boolean catchesUp) {
+        boolean catchesUp,
+        Optional<FurtherColumns> further) {
 
     /** One way through a source, on each shard: through all its rows, or only those that differ from when its inputs were held. */
     public record Pass(Source source, boolean whole) {
@@ -46,6 +52,8 @@ public record Backfill(
     /** Each comes after those that it awaits. */
     static List<Backfill> allOf(List<StoreNode> nodes) {
         var order = new BackfillOrder(nodes.stream().map(StoreNode::store).toList());
+        Map<StoreId, StoreNode> byId =
+                nodes.stream().collect(Collectors.toMap(node -> node.store().id(), node -> node));
         return nodes.stream()
                 .flatMap(node -> order.debtsOf(node.store().id()).map(debt -> {
                     var target = (StoreNode.Derived) node;
@@ -62,7 +70,8 @@ public record Backfill(
                             passes,
                             debt.awaited(),
                             order.originsFor(target.store(), debt),
-                            false);
+                            false,
+                            FurtherColumns.of(target, byId));
                 }))
                 .toList();
     }
@@ -89,7 +98,30 @@ public record Backfill(
                 .distinct()
                 .toList();
         return new Backfill(
-                id, target, filled, inputs().collect(Collectors.toSet()), differences, awaited, Map.of(), true);
+                id,
+                target,
+                filled,
+                inputs().collect(Collectors.toSet()),
+                differences,
+                awaited,
+                Map.of(),
+                true,
+                Optional.empty());
+    }
+
+    /** What its scans add to. */
+    public List<PartShape> parts() {
+        return further.map(own -> List.of(own.values()))
+                .orElseGet(() -> inputs().flatMap(input -> target.operator().inputs(input).stream())
+                        .map(BatchInput::shape)
+                        .distinct()
+                        .toList());
+    }
+
+    /** One of its inputs, for its scans. */
+    public CompiledFlow compile(StoreInput input, VectorCompiler compiler) {
+        return further.map(own -> new CompiledFlow(own.narrowed(input), own.inputs(own.narrowed(input)), compiler))
+                .orElseGet(() -> new CompiledFlow(input, target.operator(), compiler));
     }
 
     public Pass passOf(StoreInput input) {

@@ -141,6 +141,7 @@ final class BackfillOrder {
                 }
             });
         }
+        store.widenedFrom().map(debts::get).ifPresent(narrower -> awaited.add(narrower.id));
         OptionalInt own =
                 inputs.stream().flatMapToInt(input -> input.fill().stream()).min();
         OptionalInt fill = own.isPresent()

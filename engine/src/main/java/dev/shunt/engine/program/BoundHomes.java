@@ -22,15 +22,7 @@ final class BoundHomes {
             case Store.Groups old ->
                 new Store.Groups(
                         old.id(), old.keyWidth(), old.partitionWidth(), old.accumulators(), inputs, old.forkOf());
-            case Store.Index old ->
-                new Store.Index(
-                        old.id(),
-                        old.keyWidth(),
-                        old.partitionWidth(),
-                        old.mostListed(),
-                        old.order(),
-                        inputs,
-                        old.forkOf());
+            case Store.Index old -> old.with(old.id(), inputs, old.forkOf());
             // Only demand and referrers begin with a home.
             case Store.Ranking _, Store.Check _, Store.Output _ -> store;
         };

@@ -22,9 +22,12 @@ public final class CompiledFlow {
 
     /** Those that share a compiler compute their common expressions once. */
     public CompiledFlow(StoreInput input, StoreOperator target, VectorCompiler compiler) {
+        this(input, target.inputs(input), compiler);
+    }
+
+    CompiledFlow(StoreInput input, List<BatchInput> inputs, VectorCompiler compiler) {
         input.flow().expressions().forEach(expression -> columns.or(Expressions.columns(expression)));
         operator = new FlowOperator(input.flow(), compiler);
-        List<BatchInput> inputs = target.inputs(input);
         parts = inputs.stream().map(BatchInput::shape).toList();
         conversions = inputs.stream().map(part -> part.compile(compiler)).toList();
     }

@@ -145,8 +145,11 @@ public final class ShardBackfill {
     }
 
     private Stream<StoreId> snapshotStores() {
-        return Stream.concat(
-                sourcesOf(backfill), backfill.stopsItsStore() ? Stream.of(backfill.store()) : Stream.empty());
+        return Stream.of(
+                        sourcesOf(backfill),
+                        Stream.of(backfill.store()).filter(_ -> backfill.stopsItsStore()),
+                        backfill.further().map(further -> further.origin().store()).stream())
+                .flatMap(stores -> stores);
     }
 
     private static Stream<StoreId> storesOf(Stream<Backfill.Pass> passes) {
@@ -324,7 +327,7 @@ public final class ShardBackfill {
     /** Ranges are of use only to the same inputs, in the same order, over the same stores. */
     private byte[] identity() {
         var out = new ByteWriter();
-        out.writeByte(backfill.stopsItsStore() ? 1 : 0);
+        out.writeByte(backfill.further().isPresent() ? 2 : backfill.stopsItsStore() ? 1 : 0);
         backfill.inputs().forEach(input -> {
             out.writeInt(input.fill().orElse(-1));
             out.writeVarLong(backfill.passes().indexOf(backfill.passOf(input)));

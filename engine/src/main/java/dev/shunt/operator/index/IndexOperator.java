@@ -52,7 +52,7 @@ public final class IndexOperator implements StoreOperator {
         int keyWidth = store.keyColumns().size();
         RowOrder byKey = store.indexOrder().map(IndexOperator::orderOf).orElseGet(() -> RowOrder.byKey(keyWidth));
         var rows = new BatchShape(
-                byKey.thenByRow(width),
+                byKey.thenByRow(store.firstWidth(width), width),
                 width,
                 store.partitionWidth(),
                 new Combine.AddWeights(),

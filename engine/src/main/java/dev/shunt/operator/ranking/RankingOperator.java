@@ -63,7 +63,10 @@ public final class RankingOperator implements StoreOperator {
             order = order.then(new RowOrder.Key(column, key.descending(), key.nullsFirst()));
         }
         var shape = new BatchShape(
-                order.thenByRow(fedWidth), fedWidth + appended.size(), store.keyWidth(), new Combine.AddWeights());
+                order.thenByRow(store.firstWidth(fedWidth), fedWidth),
+                fedWidth + appended.size(),
+                store.keyWidth(),
+                new Combine.AddWeights());
         return List.of(new RowInput(input, new PartShape(shape, List.of()), appended));
     }
 

@@ -5,6 +5,7 @@ import dev.shunt.storage.checkpoint.Manifest;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
+import dev.shunt.trace.WidenedRun;
 import dev.shunt.trace.files.CheckedFiles;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.NewFile;
@@ -141,6 +142,11 @@ public final class Cut {
             for (Trace trace : contents.onHeap().isEmpty()
                     ? List.<Trace>of()
                     : contents.traces().values()) {
+                trace.runs().stream()
+                        .filter(WidenedRun.class::isInstance)
+                        .flatMap(run -> run.parts().stream())
+                        .filter(part -> !(part instanceof FileRun))
+                        .forEach(part -> merges.add(Merge.move(part)));
                 MergePolicy.forEachStretch(
                         trace,
                         run -> holders.getOrDefault(run, MergePolicy.LEFT_ALONE),
@@ -205,7 +211,9 @@ public final class Cut {
     private static List<HeldRun> runsOf(Map<Space, SpaceContents> spaces, Set<RunFile> fresh) {
         var runs = new ArrayList<HeldRun>();
         spaces.forEach((space, contents) -> contents.traces().forEach((part, trace) -> {
-            for (Run run : trace.runs()) {
+            for (Run run : trace.runs().stream()
+                    .flatMap(whole -> whole.parts().stream())
+                    .toList()) {
                 if (run instanceof FileRun filed) {
                     runs.add(new HeldRun(
                             space,

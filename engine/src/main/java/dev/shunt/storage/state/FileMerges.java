@@ -3,6 +3,7 @@ package dev.shunt.storage.state;
 import dev.shunt.batch.Sizes;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.Space;
+import dev.shunt.trace.WidenedRun;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.work.WorkMonitor;
 import java.util.ArrayList;
@@ -109,10 +110,9 @@ final class FileMerges {
 
     private List<Merge> choose(Lane lane, Map<Space, SpaceContents> spaces) {
         long mostRunBytes = Math.min(lane.mostRunBytes, lane == small ? resources.smallBytes() / 4 : Long.MAX_VALUE);
-        ToIntFunction<Run> holders =
-                run -> run instanceof FileRun filed && run.bytes() <= mostRunBytes && !busy.contains(run)
-                        ? usage.holders(filed)
-                        : MergePolicy.LEFT_ALONE;
+        ToIntFunction<Run> holders = run -> isInFiles(run) && run.bytes() <= mostRunBytes && !busy.contains(run)
+                ? usage.holders(run)
+                : MergePolicy.LEFT_ALONE;
         var chosen = new ArrayList<Merge>();
         long room = 8 * resources.smallBytes();
         Sizes sizes = resources.sizes();
@@ -130,6 +130,11 @@ final class FileMerges {
             }
         }
         return chosen;
+    }
+
+    private static boolean isInFiles(Run run) {
+        return run instanceof FileRun
+                || (run instanceof WidenedRun widened && isInFiles(widened.narrower()) && isInFiles(widened.further()));
     }
 
     /** Returns how many bytes that adds to the job. */

@@ -4,6 +4,7 @@ import dev.shunt.storage.checkpoint.Pin;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.Space;
+import dev.shunt.trace.WidenedRun;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.RunFile;
 import java.util.ArrayList;
@@ -95,14 +96,21 @@ final class FileUsage {
 
     /** Whether a space holds it whose runs must stay as they are. */
     boolean isFrozen(Run run) {
-        Use use = run instanceof FileRun filed ? files.get(filed.saved().file()) : null;
-        return use != null && use.frozenHolders.containsKey(run);
+        Run own = ownPartOf(run);
+        Use use = own instanceof FileRun filed ? files.get(filed.saved().file()) : null;
+        return use != null && use.frozenHolders.containsKey(own);
     }
 
-    /** As {@link MergePolicy} wants it. */
-    int holders(FileRun run) {
-        Use use = files.get(run.saved().file());
-        return use.frozenHolders.containsKey(run) ? MergePolicy.LEFT_ALONE : use.holders.get(run);
+    /** A widened run shares its other parts with the narrower store. */
+    private static Run ownPartOf(Run run) {
+        return run instanceof WidenedRun widened ? widened.further() : run;
+    }
+
+    /** As {@link MergePolicy} wants it. All its parts must be in files. */
+    int holders(Run run) {
+        var own = (FileRun) ownPartOf(run);
+        Use use = files.get(own.saved().file());
+        return use.frozenHolders.containsKey(own) ? MergePolicy.LEFT_ALONE : use.holders.get(own);
     }
 
     /**

@@ -199,7 +199,9 @@ public class LeaderState implements ShardState {
         List<Merge> due = MergePolicy.due(
                 space,
                 contents,
-                run -> run instanceof FileRun || run.rows() > sizes.bufferRows() || cutRuns.contains(run)
+                run -> run.parts().getFirst() instanceof FileRun
+                                || run.rows() > sizes.bufferRows()
+                                || cutRuns.contains(run)
                         ? MergePolicy.LEFT_ALONE
                         : 1,
                 sizes.mergedRuns(),

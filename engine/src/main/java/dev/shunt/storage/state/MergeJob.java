@@ -30,7 +30,8 @@ final class MergeJob implements AutoCloseable {
         this.resources = resources;
         work = resources.newWork().child("a merge", Long.MAX_VALUE, monitor);
         pins.accept(files.replica()
-                .pin(inputs().map(run -> ((FileRun) run).saved().file())
+                .pin(inputs().flatMap(run -> run.parts().stream())
+                        .map(run -> ((FileRun) run).saved().file())
                         .distinct()
                         .toList()));
         Runnable deferral = files.replica().checked().folder().deferral();

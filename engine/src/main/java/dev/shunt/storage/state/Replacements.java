@@ -2,6 +2,7 @@ package dev.shunt.storage.state;
 
 import dev.shunt.trace.Run;
 import dev.shunt.trace.Trace;
+import dev.shunt.trace.WidenedRun;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -57,7 +58,7 @@ final class Replacements {
         var runs = new ArrayList<Run>(trace.runs().size());
         for (int index = 0; index < trace.runs().size(); ) {
             Result result = resultAt(trace, index);
-            Run run = result == null ? trace.runs().get(index) : result.run;
+            Run run = result == null ? withPartsMoved(trace.runs().get(index)) : result.run;
             if (run.rows() > 0) {
                 runs.add(run);
             }
@@ -73,5 +74,21 @@ final class Replacements {
             }
         }
         return null;
+    }
+
+    private Run withPartsMoved(Run run) {
+        if (!(run instanceof WidenedRun widened)) {
+            return run;
+        }
+        WidenedRun moved = widened.with(moved(widened.narrower()), moved(widened.further()));
+        return moved.equals(widened) ? widened : moved;
+    }
+
+    private Run moved(Run part) {
+        return byFirstRun.getOrDefault(part, List.of()).stream()
+                .filter(result -> result.merge.runs().size() == 1)
+                .map(Result::run)
+                .findFirst()
+                .orElseGet(() -> withPartsMoved(part));
     }
 }

@@ -7,6 +7,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
+import dev.shunt.trace.WidenedRun;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.RunFile;
 import dev.shunt.trace.files.SavedRun;
@@ -40,17 +41,45 @@ final class SectionCodec {
                 writeText(name, out);
                 writeShape(trace.shape(), out);
                 out.writeVarLong(trace.runs().size());
-                for (Run run : trace.runs()) {
-                    SavedRun saved = ((FileRun) run).saved();
-                    out.writeVarLong(files.getOrDefault(saved.file().name(), files.size()));
-                    if (files.putIfAbsent(saved.file().name(), files.size()) == null) {
-                        writeText(saved.file().name(), out);
-                    }
-                    saved.write(out);
-                }
+                trace.runs().forEach(run -> writeRun(run, files, out));
             });
         });
         return out.toByteArray();
+    }
+
+    /** From feature level 6 on, a number that no file has yet stands for a widened run, whose two parts follow. */
+    private static void writeRun(Run run, Map<String, Integer> files, ByteWriter out) {
+        if (run instanceof WidenedRun widened) {
+            out.writeVarLong(files.size() + 1L);
+            out.writeVarLong(widened.narrowerWidth());
+            out.writeVarLong(widened.width());
+            writeRun(widened.narrower(), files, out);
+            writeRun(widened.further(), files, out);
+            return;
+        }
+        SavedRun saved = ((FileRun) run).saved();
+        out.writeVarLong(files.getOrDefault(saved.file().name(), files.size()));
+        if (files.putIfAbsent(saved.file().name(), files.size()) == null) {
+            writeText(saved.file().name(), out);
+        }
+        saved.write(out);
+    }
+
+    private static Supplier<Run> readRun(
+            ByteReader in, List<RunFile> files, Function<String, RunFile> fileNamed, Function<SavedRun, Run> opener) {
+        int file = in.readVarInt();
+        if (file > files.size()) {
+            int narrowerWidth = in.readVarInt();
+            int width = in.readVarInt();
+            Supplier<Run> narrower = readRun(in, files, fileNamed, opener);
+            Supplier<Run> further = readRun(in, files, fileNamed, opener);
+            return () -> new WidenedRun(narrower.get(), further.get(), narrowerWidth, width);
+        }
+        if (file == files.size()) {
+            files.add(fileNamed.apply(readText(in)));
+        }
+        SavedRun saved = SavedRun.read(files.get(file), in);
+        return () -> opener.apply(saved);
     }
 
     /** A space's runs are opened only when it is asked for, as the files of one that a later section has too may be gone. */
@@ -66,16 +95,13 @@ final class SectionCodec {
             for (int count = in.readVarInt(); count > 0; count--) {
                 String name = readText(in);
                 BatchShape shape = readShape(in);
-                var runs = new ArrayList<SavedRun>();
+                var runs = new ArrayList<Supplier<Run>>();
                 for (int left = in.readVarInt(); left > 0; left--) {
-                    int file = in.readVarInt();
-                    if (file == files.size()) {
-                        files.add(fileNamed.apply(readText(in)));
-                    }
-                    runs.add(SavedRun.read(files.get(file), in));
+                    runs.add(readRun(in, files, fileNamed, opener));
                 }
                 traces.put(
-                        name, () -> new Trace(shape, runs.stream().map(opener).toList()));
+                        name,
+                        () -> new Trace(shape, runs.stream().map(Supplier::get).toList()));
             }
             spaces.put(space, () -> {
                 var opened = new LinkedHashMap<String, Trace>();

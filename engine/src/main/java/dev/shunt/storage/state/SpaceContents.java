@@ -2,6 +2,7 @@ package dev.shunt.storage.state;
 
 import dev.shunt.trace.Run;
 import dev.shunt.trace.Trace;
+import dev.shunt.trace.WidenedRun;
 import dev.shunt.trace.files.FileRun;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -25,14 +26,19 @@ final class SpaceContents {
         this.traces = Collections.unmodifiableMap(traces);
         this.note = note;
         for (Trace trace : traces.values()) {
-            for (Run run : trace.runs()) {
-                if (run instanceof FileRun inFile) {
-                    filed.add(inFile);
-                } else {
-                    onHeap.add(run);
-                    heapBytes += run.heapBytes();
-                }
-            }
+            trace.runs().forEach(this::add);
+        }
+    }
+
+    private void add(Run run) {
+        if (run instanceof WidenedRun widened) {
+            add(widened.narrower());
+            add(widened.further());
+        } else if (run instanceof FileRun inFile) {
+            filed.add(inFile);
+        } else {
+            onHeap.add(run);
+            heapBytes += run.heapBytes();
         }
     }
 

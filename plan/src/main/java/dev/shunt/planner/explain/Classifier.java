@@ -120,6 +120,7 @@ public final class Classifier {
             case EXTEND -> "its groups stay and gain hidden aggregates";
             case ROLL_UP -> "it is rolled up from finer groups of the same rows";
             case PATCHED_ROLL_UP -> "it is rolled up from finer groups, and takes the rows that differ";
+            case ADD_COLUMNS -> "its stored rows stay, and only the new columns are written";
             case WIDEN -> "its rows stay, and are indexed again with other columns";
             case INDEX -> "a hidden index is added for its join";
             case COPY -> "what it looks up is copied to the shards of its rows";
@@ -134,7 +135,7 @@ public final class Classifier {
             case SET_ASIDE -> "no state holds just those rows";
             case EXTEND -> "an aggregate cannot be computed from those stored";
             case ROLL_UP, PATCHED_ROLL_UP -> "no state holds its aggregates at this grain";
-            case WIDEN -> "a column is missing from the index that it reads";
+            case ADD_COLUMNS, WIDEN -> "a column is missing from the index that it reads";
             case INDEX -> "no state is keyed for its join";
             case COPY -> "no copy has all that it looks up";
             case CHECK, RECHECK -> "an expression could fail on a row that is already there";

@@ -162,6 +162,7 @@ public final class Blueprint implements LayoutContext {
                     id,
                     new Store.Check(placeholder(), List.of(), Optional.empty()),
                     view,
+                    hazard.rows(),
                     failing,
                     List.of(failure),
                     Optional.empty());
@@ -371,8 +372,14 @@ public final class Blueprint implements LayoutContext {
     RowDesign addIndex(IndexRequest request, List<Tap> inputs) {
         var shape = new Store.Index(
                 placeholder(), request.key().size(), request.partitionWidth(), List.of(), Optional.empty());
-        var index =
-                new RowDesign(request.id(), shape, currentView, inputs, request.key(), Optional.of(request.indexed()));
+        var index = new RowDesign(
+                request.id(),
+                shape,
+                currentView,
+                request.rows(),
+                inputs,
+                request.key(),
+                Optional.of(request.indexed()));
         designs.put(shape.id(), index);
         return index;
     }
@@ -434,7 +441,7 @@ public final class Blueprint implements LayoutContext {
                     sealed.order(),
                     List.of(),
                     Optional.empty());
-            return new RowDesign(sealed.id(), shape, currentView, inputs, key, Optional.empty());
+            return new RowDesign(sealed.id(), shape, currentView, sealed.input(), inputs, key, Optional.empty());
         });
     }
 
@@ -544,7 +551,8 @@ public final class Blueprint implements LayoutContext {
                     Optional.empty());
             shape = policy.allowsNewRankings() ? shape.sortingInPlace() : shape;
             shape = isStack ? shape.withStack(WindowStack.EMPTY) : shape;
-            return new RowDesign(id, shape, currentView, taps(ranked.input(), fixed), fixed, Optional.empty());
+            return new RowDesign(
+                    id, shape, currentView, ranked.input(), taps(ranked.input(), fixed), fixed, Optional.empty());
         });
     }
 

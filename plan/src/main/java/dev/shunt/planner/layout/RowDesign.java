@@ -4,7 +4,10 @@ import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.WindowStack;
 import dev.shunt.expression.Expression;
+import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.RowKeys;
+import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
@@ -25,9 +28,11 @@ public final class RowDesign implements Design {
     private final Identity id;
     private final Store.Derived shape;
     private final String view;
+    private final Rows input;
     private final List<Tap> taps;
     private final Optional<IndexedRows> indexed;
     private final int fixedWidth;
+    private final List<Term> terms = new ArrayList<>();
     private final List<Column> columns = new ArrayList<>();
     private final List<WindowStack.Call> calls = new ArrayList<>();
 
@@ -35,6 +40,7 @@ public final class RowDesign implements Design {
             Identity id,
             Store.Derived shape,
             String view,
+            Rows input,
             List<Tap> taps,
             List<Term> fixed,
             Optional<IndexedRows> indexed) {
@@ -42,6 +48,7 @@ public final class RowDesign implements Design {
         this.id = id;
         this.shape = shape;
         this.view = view;
+        this.input = input;
         this.taps = taps;
         this.fixedWidth = fixed.size();
         fixed.forEach(term -> add(term, view));
@@ -73,6 +80,16 @@ public final class RowDesign implements Design {
 
     public List<Identity> columnIds() {
         return columns.stream().map(Column::id).toList();
+    }
+
+    /** Whether rows that agree in some columns, if only as SQL compares them, are known to have the very same values in others. */
+    public boolean decides(List<Integer> given, List<Integer> others) {
+        List<Term> known = given.stream().map(terms::get).toList();
+        Dependencies fixed = Dependencies.of(input.including(terms), known);
+        return others.stream().map(terms::get).allMatch(fixed::determines)
+                || RowKeys.of(input)
+                        .filter(key -> key.stream().allMatch(term -> known.contains(term) || fixed.determines(term)))
+                        .isPresent();
     }
 
     /** Those of a stack. Their expressions read this design's {@link Port}s. */
@@ -131,5 +148,6 @@ public final class RowDesign implements Design {
     private void add(Term term, String reader) {
         columns.add(new Column(
                 term.id(), reader, taps.stream().map(tap -> tap.read(term)).toList()));
+        terms.add(term);
     }
 }

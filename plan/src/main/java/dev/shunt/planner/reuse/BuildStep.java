@@ -26,6 +26,8 @@ public record BuildStep(Part part, Method method, String view, List<Edge> during
         ROLL_UP,
         /** It is added up from finer live groups of other rows, and takes the rows that differ. */
         PATCHED_ROLL_UP,
+        /** It has the runs of a live index or ranking, and further columns beside them. */
+        ADD_COLUMNS,
         /** It is a live index or ranking over again, with other columns. */
         WIDEN,
         /** It is an index of rows that other state already holds. */
@@ -38,6 +40,11 @@ public record BuildStep(Part part, Method method, String view, List<Edge> during
         RECHECK,
         /** It is computed from nothing but its inputs. */
         BUILD;
+
+        /** Whether the part has the rows of a live one, and other columns. */
+        boolean widens() {
+            return this == ADD_COLUMNS || this == WIDEN;
+        }
 
         /** Whether the part starts with the rows of a live one. */
         boolean forks() {

@@ -44,7 +44,7 @@ final class LiveKeys {
 
     private Optional<ForeignKey> findNarrower(ForeignKey key) {
         BuildStep step = reuse.steps().get(Part.whole(key.host()));
-        if (step == null || step.method() != BuildStep.Method.WIDEN || !outlastsWidening) {
+        if (step == null || !step.method().widens() || !outlastsWidening) {
             return Optional.empty();
         }
         Label wider = reuse.labels().get(key.host());

@@ -32,8 +32,9 @@ public final class Placer {
             List<Design> all,
             Predicate<Design> isBuiltAnew,
             Abstentions abstentions,
+            int featureLevel,
             IntSupplier numbers) {
-        this.reuse = new ReuseState(live, abstentions, numbers);
+        this.reuse = new ReuseState(live, abstentions, featureLevel, numbers);
         this.isBuiltAnew = isBuiltAnew;
         for (Store.Table table : tables) {
             reuse.circuit().put(table);

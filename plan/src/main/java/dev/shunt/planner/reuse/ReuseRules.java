@@ -13,7 +13,7 @@ final class ReuseRules {
 
     /** For indexes, rankings and checks. */
     static final List<ReuseRule<WantedRows>> FOR_ROWS =
-            List.of(new KeepRows(), new PatchRows(), new RecomputeRows(), new BuildRows());
+            List.of(new KeepRows(), new PatchRows(), new RecomputeRows(), new WidenRows(), new BuildRows());
 
     private ReuseRules() {}
 

@@ -2,6 +2,7 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.Widening;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.form.TypeFacts;
 import dev.shunt.planner.layout.Design;
@@ -29,6 +30,7 @@ final class ReuseState {
 
     private final LiveState live;
     private final Abstentions abstentions;
+    private final int featureLevel;
     private final IntSupplier numbers;
     private final ColumnTracer tracer;
     private final Set<StoreId> forked = new HashSet<>();
@@ -43,7 +45,8 @@ final class ReuseState {
     private final Set<StoreId> filling = new HashSet<>();
     private final Map<Aside, StoreId> setAside = new HashMap<>();
 
-    ReuseState(LiveState live, Abstentions abstentions, IntSupplier numbers) {
+    ReuseState(LiveState live, Abstentions abstentions, int featureLevel, IntSupplier numbers) {
+        this.featureLevel = featureLevel;
         this.abstentions = abstentions;
         this.live = live;
         this.numbers = numbers;
@@ -180,6 +183,15 @@ final class ReuseState {
 
     boolean mayFork(Design design) {
         return mayFork(design.view()) && !abstentions.forks().contains(design.id());
+    }
+
+    /** One that is only retained may be freed at any time, and one of a view that stops is not kept fresh. */
+    boolean mayWiden(Design design, Label narrower) {
+        return featureLevel >= Widening.FEATURE_LEVEL
+                && mayUse(Shortcut.PATCH)
+                && mayFork(design.view())
+                && mayFork(narrower.view())
+                && live.inUse().contains(Part.whole(narrower.store()));
     }
 
     /** Another view's store that only happens to be freed has no reason to hold nearly the same rows under other formulas. */

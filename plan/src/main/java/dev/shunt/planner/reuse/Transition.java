@@ -215,8 +215,9 @@ public final class Transition {
             }
         });
         for (Store store : reuse.circuit().stores()) {
-            if (store instanceof Store.Derived derived && derived.forkOf().isPresent()) {
-                next.put(Stores.like(derived, store.id(), List.of(), Optional.empty()));
+            if (store instanceof Store.Derived derived
+                    && derived.forkOf().or(derived::widenedFrom).isPresent()) {
+                next.put(Stores.like(Stores.withoutNarrower(derived), store.id(), List.of(), Optional.empty()));
             }
         }
         return next;

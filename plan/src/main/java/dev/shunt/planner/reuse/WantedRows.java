@@ -2,6 +2,7 @@ package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.Widening;
 import dev.shunt.planner.layout.Pairing;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.reuse.BuildStep.Method;
@@ -87,16 +88,30 @@ record WantedRows(RowDesign design, List<Edge> edges, ReuseState reuse) {
     }
 
     PlacedStore create(Method method, String view) {
+        return create(
+                Optional.empty(), IntStream.range(0, columns().size()).boxed().toList(), method, view);
+    }
+
+    /** A store that is owed all its rows, and has each column in the given position. */
+    PlacedStore create(Optional<Widening> widening, List<Integer> positions, Method method, String view) {
         var id = new StoreId(reuse.nextNumber());
-        List<Integer> positions = IntStream.range(0, columns().size()).boxed().toList();
-        reuse.put(Stores.like(design.shape(), id, List.of(), Optional.empty()), label(id, positions));
+        reuse.put(
+                Stores.widened(Stores.like(design.shape(), id, List.of(), Optional.empty()), widening),
+                label(id, positions));
+        List<Integer> inOrder = IntStream.range(0, positions.size())
+                .mapToObj(positions::indexOf)
+                .toList();
+        List<Edge> arranged = edges.stream()
+                .map(edge -> edge.withColumns(
+                        inOrder.stream().map(edge.columns()::get).toList()))
+                .toList();
         reuse.add(
                 new BuildStep(
                         Part.whole(id),
                         method,
                         view,
-                        edges.stream().map(reuse::filled).toList()),
-                edges);
+                        arranged.stream().map(reuse::filled).toList()),
+                arranged);
         return new PlacedStore(id, positions);
     }
 

@@ -148,6 +148,7 @@ public final class Lowering {
                 part -> edges.get(part).forEach(edge -> edge.input().stores().forEach(this::lower)));
         if (store instanceof Store.Derived derived) {
             derived.forkOf().ifPresent(this::lower);
+            derived.widenedFrom().ifPresent(this::lower);
         }
         lowered.put(
                 id,

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.dataflow.Widening;
 import dev.shunt.dataflow.WindowStack;
 import java.util.List;
 import java.util.Optional;
@@ -13,24 +14,34 @@ import java.util.OptionalLong;
 public final class Stores {
     private Stores() {}
 
+    /** Under another id it is widened from no store. */
     public static Store.Derived like(
-            Store.Derived model, StoreId id, List<StoreInput> inputs, Optional<StoreId> forkOf) {
+            Store.Derived original, StoreId id, List<StoreInput> inputs, Optional<StoreId> forkOf) {
+        Store.Derived model = id.equals(original.id()) ? original : withoutNarrower(original);
         return switch (model) {
             case Store.Groups groups ->
                 new Store.Groups(id, groups.keyWidth(), groups.partitionWidth(), groups.accumulators(), inputs, forkOf);
-            case Store.Index index ->
-                new Store.Index(
-                        id,
-                        index.keyWidth(),
-                        index.partitionWidth(),
-                        index.mostListed(),
-                        index.order(),
-                        inputs,
-                        forkOf);
+            case Store.Index index -> index.with(id, inputs, forkOf);
             case Store.Ranking ranking -> ranking.with(id, inputs, forkOf);
             case Store.Check _ -> new Store.Check(id, inputs, forkOf);
             case Store.Output output -> output.with(id, inputs);
         };
+    }
+
+    /** Any store but an index or a ranking stays as it is. */
+    public static Store.Derived widened(Store.Derived store, Optional<Widening> widening) {
+        return switch (store) {
+            case Store.Index index -> index.withWidening(widening);
+            case Store.Ranking ranking -> ranking.withWidening(widening);
+            case Store.Groups _, Store.Check _, Store.Output _ -> store;
+        };
+    }
+
+    /** As it is once it has been built. */
+    public static Store.Derived withoutNarrower(Store.Derived store) {
+        return store.widenedFrom().isEmpty()
+                ? store
+                : widened(store, store.widening().map(Widening::withoutOrigin));
     }
 
     /** A fork that is never written, for the views that have stopped. */
@@ -53,7 +64,7 @@ public final class Stores {
     }
 
     private static Store bare(Store.Derived store, StoreId id) {
-        Store.Derived unfed = like(store, id, List.of(), Optional.empty());
+        Store.Derived unfed = widened(like(store, id, List.of(), Optional.empty()), Optional.empty());
         return switch (unfed) {
             case Store.Groups groups -> withAccumulators(groups, List.of());
             // A fork stores its sort keys as its origin does, and a stack's calls are no part of its rows.

@@ -7,6 +7,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.dataflow.Widening;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.wiring.Edge;
@@ -41,6 +42,7 @@ class EdgePremisesTest {
     private final ReuseState reuse = new ReuseState(
             new LiveState(Catalog.EMPTY, new Dataflow(List.of(orders, shops)), List.of()),
             new Abstentions(Set.of(), Set.of(), Set.of(), Set.of()),
+            Widening.FEATURE_LEVEL,
             new AtomicInteger(10)::incrementAndGet);
 
     @Test

@@ -1,0 +1,228 @@
+package dev.shunt.trace;
+
+import dev.shunt.batch.BatchCursor;
+import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
+import dev.shunt.batch.KeyHashes;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.VectorBuilder;
+import dev.shunt.work.WorkContext;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Iterator;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Gives the runs of a multiset further columns, of which each row's first few columns decide the values. It goes through all runs side
+ * by side, reads only those few columns, and writes only the new ones. It gives only empty batches.
+ *
+ * <p>A row and its retraction get the same values, so they still cancel. If no row that is left starts as they do, those are NULL.
+ */
+public final class TraceWidener implements BatchCursor {
+    private final Trace narrow;
+    private final Trace values;
+    private final BatchShape wide;
+    private final int decidingWidth;
+    private final int decidingParts;
+    private final WorkContext work;
+    private final List<Growing> growing = new ArrayList<>();
+
+    /** Null until the first step. */
+    private Iterator<PositionRange> ranges;
+
+    private PositionRange range;
+    private RangeValues found;
+    private int nextRun;
+    private Growing current;
+    private BatchCursor rows = () -> null;
+
+    /** @param keepsRun otherwise all its columns are written again */
+    private record Growing(Run run, boolean keepsRun, RunStore.Output output) {}
+
+    /**
+     * @param values the same multiset, with only the deciding columns and the new ones. Its order is that of {@code narrow} for as long
+     *     as that goes by deciding columns, and then the new columns
+     */
+    public TraceWidener(Trace narrow, Trace values, BatchShape wide, RunStore runs, WorkContext work) {
+        this.narrow = narrow;
+        this.values = values;
+        this.wide = wide;
+        this.work = work;
+        int added = wide.width() - narrow.shape().width();
+        decidingWidth = values.shape().width() - added;
+        decidingParts = values.shape().order().parts().size() - added;
+        var unordered = new BatchShape(new RowOrder(List.of()), added, 0, new Combine.AddWeights());
+        for (Run run : narrow.runs()) {
+            // One on the heap has yet to be written anyway, and a short one is not worth a second index.
+            boolean keepsRun = run.parts().getFirst() instanceof PackedRun
+                    && run.rows() >= work.sizes().blockRows();
+            growing.add(new Growing(run, keepsRun, runs.create(keepsRun ? unordered : wide, work)));
+        }
+    }
+
+    @Override
+    public WeightedBatch next() {
+        if (ranges == null) {
+            ranges = narrow.split(
+                            PositionRange.ALL,
+                            decidingParts,
+                            Math.ceilDiv(work.sizes().bufferRows(), 2),
+                            work)
+                    .iterator();
+        }
+        WeightedBatch batch = rows.next();
+        if (batch != null) {
+            extend(batch);
+        } else if (found != null && nextRun < growing.size()) {
+            current = growing.get(nextRun++);
+            rows = new Trace(narrow.shape(), List.of(current.run))
+                    .scan(
+                            range,
+                            leading(
+                                    current.keepsRun
+                                            ? decidingWidth
+                                            : narrow.shape().width()),
+                            work);
+        } else if (found != null) {
+            found.requireUsedUp();
+            found = null;
+        } else if (ranges.hasNext()) {
+            range = ranges.next();
+            found = new RangeValues(valuesIn(range));
+            nextRun = 0;
+        } else {
+            return null;
+        }
+        return WeightedBatch.EMPTY;
+    }
+
+    /** Once it has ended, and only once. */
+    public Trace widened() {
+        Trace trace = Trace.empty(wide);
+        for (Growing each : growing) {
+            Run written = each.output.finish();
+            trace = trace.attach(
+                    each.keepsRun
+                            ? new WidenedRun(each.run, written, narrow.shape().width(), wide.width())
+                            : written);
+        }
+        return trace;
+    }
+
+    private static BitSet leading(int count) {
+        var columns = new BitSet();
+        columns.set(0, count);
+        return columns;
+    }
+
+    private WeightedBatch valuesIn(PositionRange within) {
+        var pieces = new ArrayList<>(List.of(WeightedBatch.EMPTY));
+        BatchCursor cursor = values.scan(within, leading(values.shape().width()), work);
+        for (WeightedBatch batch = cursor.next(); batch != null; batch = cursor.next()) {
+            pieces.add(batch);
+        }
+        return values.shape().concatenate(pieces);
+    }
+
+    private void extend(WeightedBatch batch) {
+        if (batch.size() == 0) {
+            return;
+        }
+        int[] matches = found.take(batch);
+        int kept = current.keepsRun ? 0 : narrow.shape().width();
+        Vector[] columns =
+                Arrays.copyOf(batch.columns(), kept + values.shape().width() - decidingWidth, Vector[].class);
+        for (int column = kept; column < columns.length; column++) {
+            columns[column] = found.select(decidingWidth + column - kept, matches);
+        }
+        long[] weights = batch.weights();
+        if (current.keepsRun) {
+            weights = new long[batch.size()];
+            Arrays.fill(weights, 1);
+        }
+        current.output.add(new WeightedBatch(columns, weights, batch.size()));
+    }
+
+    /** The values within one range, by a hash of the deciding columns. It also counts that the two multisets have the same rows. */
+    private final class RangeValues {
+        private static final int NONE = -1;
+
+        private final WeightedBatch batch;
+        private final long[] hashes;
+        private final int[] table;
+        private final long[] untaken;
+        private long weightWithoutValues;
+
+        RangeValues(WeightedBatch batch) {
+            this.batch = batch;
+            hashes = hashesOf(batch);
+            untaken = Arrays.copyOf(batch.weights(), batch.size());
+            table = new int[4 * Integer.highestOneBit(batch.size() | 1)];
+            Arrays.fill(table, NONE);
+            for (int row = 0; row < batch.size(); row++) {
+                int slot = slotOf(hashes[row]);
+                while (table[slot] != NONE) {
+                    slot = slotOf(slot + 1L);
+                }
+                table[slot] = row;
+            }
+        }
+
+        private long[] hashesOf(WeightedBatch some) {
+            return some.size() == 0 ? new long[0] : KeyHashes.of(RowOrder.byKey(decidingWidth), decidingWidth, some);
+        }
+
+        private int slotOf(long hash) {
+            return (int) hash & (table.length - 1);
+        }
+
+        /** For each of some stored rows, the row that has its values. */
+        int[] take(WeightedBatch stored) {
+            RowOrder order = narrow.shape().order();
+            long[] wanted = hashesOf(stored);
+            var matches = new int[stored.size()];
+            for (int row = 0; row < matches.length; row++) {
+                int slot = slotOf(wanted[row]);
+                while (table[slot] != NONE
+                        && (hashes[table[slot]] != wanted[row]
+                                || order.compare(decidingParts, stored, row, batch, table[slot]) != 0)) {
+                    slot = slotOf(slot + 1L);
+                }
+                matches[row] = table[slot];
+                if (matches[row] == NONE) {
+                    weightWithoutValues += stored.weights()[row];
+                } else {
+                    untaken[matches[row]] -= stored.weights()[row];
+                }
+            }
+            return matches;
+        }
+
+        Vector select(int column, int[] matches) {
+            if (IntStream.of(matches).noneMatch(match -> match == NONE)) {
+                return batch.columns()[column].select(matches, matches.length);
+            }
+            var selected = new VectorBuilder(matches.length);
+            for (int match : matches) {
+                if (match == NONE) {
+                    selected.addNulls(1);
+                } else {
+                    selected.add(batch.columns()[column], match);
+                }
+            }
+            return selected.build();
+        }
+
+        void requireUsedUp() {
+            if (weightWithoutValues != 0 || Arrays.stream(untaken).anyMatch(weight -> weight != 0)) {
+                throw new IllegalStateException(
+                        "The rows that are to gain columns are not those that the values are for");
+            }
+        }
+    }
+}
