@@ -73,6 +73,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A premise is shown by wrong rows](forcing-conditions.md)
 - [Proving that one filter implies another](proving-filters.md)
 - [Base columns are widened and renamed without touching a row](base-columns.md)
+- [Tables change by a check, a copy and a cut-over](changing-tables.md)
 - [What the planner assumes about values, and who enforces it](assumptions-about-values.md)
 - [What a second workload found](a-second-workload.md)
 - [A third graph's edits, and testing each premise](edits-and-premises.md)

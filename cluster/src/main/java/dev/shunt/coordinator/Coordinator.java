@@ -323,7 +323,9 @@ final class Coordinator {
         admissions.review();
         layouts.review();
         monitor.review();
-        generations.review(reads.isWaitingForWrites() || writes.isWaitingForAnEpoch());
+        generations.review(reads.isWaitingForWrites()
+                || writes.isWaitingForAnEpoch()
+                || term.cutOver().wantsAnEpoch());
         writes.review();
         loads.review();
         reads.review();

@@ -50,10 +50,11 @@ public final class FilledColumns {
         return Optional.of(new Catalog.Writable(definition, then.store(), slots, now.conversions()));
     }
 
-    /** The tables that sources fill for this plan. Admission lists them as backfills, which no other change of a table is. */
+    /** The tables that sources fill for this plan. Admission lists them as backfills that read no table. */
     public static List<Catalog.Writable> of(Plan plan, Catalog live) {
         return plan.tables().stream()
-                .filter(change -> change.changeClass() == ChangeClass.BACKFILL)
+                .filter(change -> change.changeClass() == ChangeClass.BACKFILL
+                        && change.readsFrom().stream().noneMatch(live.tables()::containsKey))
                 .map(TableChange::name)
                 .flatMap(name -> widened(name, live, plan.next().catalog()).stream())
                 .toList();

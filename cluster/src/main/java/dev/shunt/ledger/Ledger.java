@@ -16,6 +16,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.PlanFootprint;
+import dev.shunt.planner.tables.RefitPlanning;
 import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.KeptFiles;
@@ -34,6 +35,7 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -663,12 +665,63 @@ public final class Ledger implements LogApplier {
                         .map(RunningMigration::migration)
                         .filter(migration -> !migration.needsFilling() && swapAwaitsLoad(migration))
                         .isPresent();
-        Verdict verdict = transactions.areNext(sources) && !isOvertaken ? moveTo(state.swap(step)) : Verdict.VOID;
+        boolean isSettled = state.journal()
+                .running(step.migration())
+                .map(this::mayRefitTables)
+                .orElse(true);
+        Verdict verdict =
+                transactions.areNext(sources) && !isOvertaken && isSettled ? moveTo(state.swap(step)) : Verdict.VOID;
         if (verdict.applied() && !edits.isEmpty()) {
             transactions.moveSourceOffsets(sources);
             sinks = DeclaredSink.edited(sinks, edits);
         }
         return verdict;
+    }
+
+    private boolean mayRefitTables(RunningMigration ready) {
+        return hasSettledTablesOf(ready) && misfitIn(ready).isEmpty();
+    }
+
+    /**
+     * Whether every write to the tables that a migration tests or copies has been through its checks, and is in a checkpoint. A
+     * replay runs under the version that is live by then, which would drop such a write, or take it for one that fits.
+     */
+    public synchronized boolean hasSettledTablesOf(RunningMigration ready) {
+        Set<StoreId> tables = RefitPlanning.tablesReadBy(ready.plan());
+        if (tables.isEmpty()) {
+            return true;
+        }
+        Publication published = state.published();
+        long id = ready.migration().id();
+        CommitPoint settledUpTo =
+                Collections.min(List.of(published.point(), state.checkpoint().point()));
+        Set<StoreId> checks = RefitPlanning.checksOf(ready.plan());
+        return published.epoch().generation() == state.generation().number()
+                && (published.filled().contains(id) || published.held().contains(id))
+                && setAside.all().stream().allMatch(group -> Collections.disjoint(group.stores(), checks))
+                && !hasUnpublishedLargeLoad()
+                && !mayHaveWritesAfter(settledUpTo, tables);
+    }
+
+    /** The row that keeps one of a migration's tables from its next definition, as of the frontier. */
+    public synchronized Optional<String> misfitIn(RunningMigration ready) {
+        Set<StoreId> checks = RefitPlanning.checksOf(ready.plan());
+        var byTable = new LinkedHashMap<String, List<StoreId>>();
+        ready.plan()
+                .work()
+                .forEach((name, work) -> byTable.put(
+                        name, work.checks().stream().filter(checks::contains).toList()));
+        return Migration.describe(byTable, state.published().failures());
+    }
+
+    /** The slices of a large load come long after its commit, so any such load counts. */
+    public synchronized boolean mayHaveWritesAfter(CommitPoint point, Set<StoreId> tables) {
+        return transactions.backlog().hasLargeLoadAfter(point)
+                || transactions.backlog().loadAt(point).isPresent()
+                || !transactions
+                        .recentKeys()
+                        .after(tables.stream().collect(Collectors.toMap(table -> table, _ -> point)))
+                        .isEmpty();
     }
 
     private Verdict requeue(Step.Requeue step) {

@@ -244,6 +244,10 @@ public record Migration(
         if (edits.isEmpty() || submission.token().startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
             return Optional.empty();
         }
+        return describe(checks, failures);
+    }
+
+    static Optional<String> describe(Map<String, List<StoreId>> checks, List<RowFailure> failures) {
         return checks.entrySet().stream()
                 .flatMap(view -> failures.stream()
                         .filter(failure -> view.getValue().contains(failure.check()))

@@ -196,6 +196,13 @@ public record SetAsides(List<SetAside> all) {
     SetAsides with(Step.SetAsideStores step, ClusterState state, boolean frontierIsLatest) {
         Journal journal = state.journal();
         var roots = new LinkedHashSet<>(step.stores());
+        // An epoch from before a swap may blame the index that has become a table since. No table can be computed
+        // again.
+        journal.live()
+                .catalog()
+                .tables()
+                .values()
+                .forEach(table -> roots.remove(table.store().id()));
         var kept = new ArrayList<SetAside>();
         for (SetAside group : all) {
             if (Collections.disjoint(group.stores(), step.stores())) {

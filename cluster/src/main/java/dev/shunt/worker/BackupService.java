@@ -6,6 +6,7 @@ import dev.shunt.admin.FileBackup;
 import dev.shunt.admin.FileBackup.RunCopy;
 import dev.shunt.codec.Sha256;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.operator.table.TableOperator;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.replica.files.Disk;
 import dev.shunt.topology.ShardId;
@@ -90,10 +91,9 @@ final class BackupService {
         }
         var tables = new HashMap<StoreId, ToWorker.CopiedTrace>();
         for (StoreId table : request.tables()) {
-            for (Trace trace : epochs.get(request.epoch())
-                    .of(request.shard())
-                    .traces(Space.of(table))
-                    .values()) {
+            Map<String, Trace> state =
+                    epochs.get(request.epoch()).of(request.shard()).traces(Space.of(table));
+            if (TableOperator.traceOf(state).orElse(null) instanceof Trace trace) {
                 var copies = new ArrayList<RunCopy>();
                 for (Run run : trace.runs()) {
                     copies.add(copy(run, request.shard(), folder, known));

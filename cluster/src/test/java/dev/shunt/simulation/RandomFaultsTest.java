@@ -78,6 +78,11 @@ class RandomFaultsTest {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::withSubscribers);
     }
 
+    @Test
+    void tablesLoseNoWriteAndTakeNoneThatDoesNotFitThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 4), RandomRun::withTableChanges);
+    }
+
     private static void storm(long count, LongFunction<World> run) {
         var failures = new ConcurrentSkipListMap<Long, Throwable>();
         var seedsThatReached = new ConcurrentSkipListMap<String, Long>();

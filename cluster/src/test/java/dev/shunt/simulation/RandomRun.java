@@ -10,6 +10,7 @@ import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.loop.Futures;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.tables.RefitPlanning;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Traffic;
 import dev.shunt.simulation.model.Definition;
@@ -34,6 +35,7 @@ final class RandomRun {
     private final boolean holds;
     private boolean slowNodes;
     private boolean team;
+    private List<Feature> features = Feature.OF_VIEWS;
     private Definition first = Definition.PLAIN;
     private Runnable atEnd = () -> {};
     private Duration extraTime = Duration.ZERO;
@@ -166,6 +168,37 @@ final class RandomRun {
         return world;
     }
 
+    /** Most migrations test or copy a table. The seed picks among rebuilds, holds, loads, a team, heavy writes, catch-ups and subscribers. */
+    static World withTableChanges(long seed) {
+        var world = new World(seed);
+        Setup drawn = Setup.draw(world);
+        var run = new RandomRun(
+                world, seed % 5 == 0 ? withTinyLoads(world, drawn) : drawn, seed % 2 == 0, seed % 3 == 0, seed % 5 < 2);
+        List<Feature> ofTables = List.of(Feature.TEXT_KEYS, Feature.TEXT_COUNTERS, Feature.SMALL_REGIONS);
+        // Two operators who edit the orders in different ways are rightly refused, which the audit does not foresee.
+        run.features = Stream.of(Feature.OF_VIEWS, ofTables, ofTables, ofTables, ofTables)
+                .flatMap(List::stream)
+                .filter(feature -> feature != Feature.WEIGHTS)
+                .toList();
+        run.cluster.rows.alsoDrawMisfits();
+        world.runUntil(
+                "the feature level", Calm.PATIENCE, () -> run.cluster.shape().featureLevel() >= RefitPlanning.LEVEL);
+        run.extraTime = ofSeconds(20);
+        run.team = seed % 11 < 3;
+        if (seed % 13 < 3) {
+            return withSubscribers(run, seed);
+        } else if (seed % 13 < 5) {
+            Outpacing.begin(
+                    run.cluster, epoch -> !run.ending && epoch.writes().stream().anyMatch(writes -> writes.rows() > 0));
+        }
+        if (seed % 13 > 10) {
+            run.runWithHeavyWrites();
+        } else {
+            run.run();
+        }
+        return world;
+    }
+
     /** Every view has a changelog and a subscriber. The seed picks among rebuilds, holds, large loads, heavy writes and a team. */
     static World withSubscribers(long seed) {
         var world = new World(seed);
@@ -286,7 +319,7 @@ final class RandomRun {
         }
         Definition next = cluster.audits.migrations().live();
         do {
-            next = next.toggle(world.pick(List.of(Feature.values())));
+            next = next.toggle(world.pick(features));
         } while (world.chance(0.25));
         return next;
     }

@@ -10,6 +10,7 @@ import dev.shunt.operator.join.LookupOperator;
 import dev.shunt.operator.join.ReferrersOperator;
 import dev.shunt.operator.output.OutputOperator;
 import dev.shunt.operator.ranking.RankingOperator;
+import dev.shunt.operator.table.FilledTableOperator;
 import dev.shunt.operator.table.TableOperator;
 import java.util.function.Function;
 
@@ -20,6 +21,7 @@ public final class Operators {
     public static StoreOperator of(Store store) {
         return switch (store) {
             case Store.Table table -> new TableOperator(table);
+            case Store.Index index when index.becomes().isPresent() -> new FilledTableOperator(index);
             case Store.Index index ->
                 index.mostListed().isPresent() ? new ReferrersOperator(index) : new IndexOperator(index);
             case Store.Check check -> new IndexOperator(check);

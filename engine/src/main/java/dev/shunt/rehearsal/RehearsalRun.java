@@ -72,7 +72,7 @@ final class RehearsalRun {
             BiConsumer<String, List<Object[]>> compared) {
         try (var sandbox = new Sandbox()) {
             sandbox.fill(excerpt.before(), List.of());
-            sandbox.write(excerpt.before(), real);
+            sandbox.write(excerpt.before(), FittingRows.among(real, live, next));
             sandbox.fill(excerpt.transition(), List.of());
             sandbox.write(excerpt.after(), List.of());
             return new RehearsalRun(live, next, excerpt, new RandomRows(ValueMix.PLAIN, 0, Map.of(), 0), compared)
@@ -220,6 +220,7 @@ final class RehearsalRun {
         for (Catalog.Writable table : new TreeMap<>(version.catalog().tables()).values()) {
             if (used.contains(table.store().id())) {
                 List<RowChange> own = toTable.apply(table);
+                own = version.number() == live.number() ? FittingRows.among(own, live, next) : own;
                 reproduction.write(table, own);
                 changes.addAll(own);
             }

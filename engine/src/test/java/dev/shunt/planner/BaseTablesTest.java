@@ -157,13 +157,11 @@ class BaseTablesTest {
             id INT PRIMARY KEY, x INT, y INT | id INT PRIMARY KEY, y /* renamed from x */ INT | Cannot tell
             id INT PRIMARY KEY, x INT, y INT | id INT PRIMARY KEY, x /* renamed from y */ INT, y /* renamed from x */ INT | Cannot tell
             id INT PRIMARY KEY, x INT | id INT PRIMARY KEY, y /* renamed from x */ INT, z /* renamed from x */ INT | Cannot tell
-            id INT PRIMARY KEY, x INT NOT NULL | id INT, y /* renamed from x */ INT PRIMARY KEY | primary key of t
-            id INT PRIMARY KEY | id NUMERIC PRIMARY KEY | its rows are stored by it
-            id INT PRIMARY KEY, x INT | id INT PRIMARY KEY, x NUMERIC(11,2) | without loss
-            id INT PRIMARY KEY, x NUMERIC(5,2) | id INT PRIMARY KEY, x NUMERIC(9,1) | without loss
-            id INT PRIMARY KEY, x NUMERIC | id INT PRIMARY KEY, x NUMERIC(90,40) | without loss
-            id INT PRIMARY KEY, x BIGINT | id INT PRIMARY KEY, x DOUBLE PRECISION | without loss
-            id INT PRIMARY KEY, x TEXT | id INT PRIMARY KEY, x TIMESTAMP | without loss
+            id INT PRIMARY KEY, x INT NOT NULL | id INT, y /* renamed from x */ INT PRIMARY KEY | key of t together with a name
+            id INT PRIMARY KEY | id INT, x INT, PRIMARY KEY (id, x) | Give it a DEFAULT
+            id INT PRIMARY KEY, x INT | id INT PRIMARY KEY, x DATE | no cast
+            id INT PRIMARY KEY, x TIMESTAMP | id INT PRIMARY KEY, x TIME | no cast
+            id INT PRIMARY KEY, x TIMESTAMP | id INT PRIMARY KEY, x TIMESTAMPTZ | time zone
             """)
     void whatCouldLoseOrMisnameAValueIsRefused(String before, String after, String message) {
         var planner = new Planner();

@@ -216,7 +216,7 @@ final class PlannerRig implements AutoCloseable {
         try {
             for (ViewDefinition view : views) {
                 try {
-                    Postgres.execute(postgres, view.sql());
+                    Postgres.execute(postgres, view.sql().replaceFirst(" WITH \\(changelog[^)]*\\)", ""));
                 } catch (SQLException expected) {
                     assertThatThrownBy(() -> read(view.name()), "%s %s, as %s", view.name(), moment, expected)
                             .isInstanceOf(SqlException.class);

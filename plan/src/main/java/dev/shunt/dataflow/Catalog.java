@@ -93,6 +93,14 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
                 : Stream.empty();
     }
 
+    /** Another version's table, as it is here. One that is renamed keeps its store, and one that is copied keeps its name. */
+    public Optional<Writable> counterpartOf(Writable other) {
+        return tables.values().stream()
+                .filter(table -> table.store.id().equals(other.store.id()))
+                .findFirst()
+                .or(() -> Optional.ofNullable(tables.get(other.definition.name())));
+    }
+
     public boolean isIndex(String name) {
         return relations.containsKey(name) && relations.get(name).index.isPresent();
     }

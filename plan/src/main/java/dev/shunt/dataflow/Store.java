@@ -53,6 +53,7 @@ public sealed interface Store {
             case Groups groups ->
                 new Groups(
                         id, groups.keyWidth, groups.partitionWidth, groups.accumulators, List.of(), Optional.empty());
+<<<<<<< HEAD
             case Index index ->
                 new Index(
                         id,
@@ -66,6 +67,10 @@ public sealed interface Store {
             case Ranking ranking ->
                 ranking.with(id, List.of(), Optional.empty())
                         .withWidening(ranking.widening.map(Widening::withoutOrigin));
+=======
+            case Index index -> index.with(id, List.of(), Optional.empty());
+            case Ranking ranking -> ranking.with(id, List.of(), Optional.empty());
+>>>>>>> 97dd9a7f (Let a table change its key, its types and NOT NULL under writers)
             case Check _ -> new Check(id, List.of(), Optional.empty());
             case Output output -> output.with(id, List.of());
         };
@@ -135,6 +140,8 @@ public sealed interface Store {
      *     more rows than this, or than a batch, for a key may <em>mark</em> the key, and keep none of them. The lookup then finds the
      *     rows of that key by a scan. Which keys are marked changes no result, and may differ after a replay
      * @param order present only for the store of a CREATE INDEX, which no join reads
+     * @param becomes present only in a transition, for the table that has its id after the swap. It is fed that table's slots, and shows
+     *     the first row of each key. Like a {@link Check}, it reports any other
      */
     record Index(
             StoreId id,
@@ -144,9 +151,15 @@ public sealed interface Store {
             Optional<IndexOrder> order,
             List<StoreInput> inputs,
             Optional<StoreId> forkOf,
+<<<<<<< HEAD
             @Since(6) Optional<Widening> widening)
             implements Derived {
         /** One that has the columns with which it was built. */
+=======
+            @Since(6) Optional<Table> becomes)
+            implements Derived {
+        /** One that stays an index. */
+>>>>>>> 97dd9a7f (Let a table change its key, its types and NOT NULL under writers)
         public Index(
                 StoreId id,
                 int keyWidth,
@@ -158,12 +171,31 @@ public sealed interface Store {
             this(id, keyWidth, partitionWidth, mostListed, order, inputs, forkOf, Optional.empty());
         }
 
+<<<<<<< HEAD
         public Index with(StoreId otherId, List<StoreInput> otherInputs, Optional<StoreId> origin) {
             return new Index(otherId, keyWidth, partitionWidth, mostListed, order, otherInputs, origin, widening);
         }
 
         public Index withWidening(Optional<Widening> other) {
             return new Index(id, keyWidth, partitionWidth, mostListed, order, inputs, forkOf, other);
+=======
+        /** The table's key must be its first slots. */
+        public static Index becoming(Table table, List<StoreInput> inputs) {
+            int keyWidth = table.partitionWidth();
+            return new Index(
+                    table.id(),
+                    keyWidth,
+                    keyWidth,
+                    OptionalInt.empty(),
+                    Optional.empty(),
+                    inputs,
+                    Optional.empty(),
+                    Optional.of(table));
+        }
+
+        public Index with(StoreId otherId, List<StoreInput> otherInputs, Optional<StoreId> origin) {
+            return new Index(otherId, keyWidth, partitionWidth, mostListed, order, otherInputs, origin, becomes);
+>>>>>>> 97dd9a7f (Let a table change its key, its types and NOT NULL under writers)
         }
 
         /** One for a join. */

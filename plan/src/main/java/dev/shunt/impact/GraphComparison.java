@@ -91,14 +91,10 @@ public final class GraphComparison {
         return compare(old.get(), now.get(), diff);
     }
 
-    /** A table that is renamed keeps its store. */
     private String formerName(String name) {
-        Catalog.Writable table = next.tables().get(name);
-        return live.tables().entrySet().stream()
-                .filter(old -> table != null
-                        && old.getValue().store().id().equals(table.store().id()))
-                .map(Map.Entry::getKey)
-                .findFirst()
+        return Optional.ofNullable(next.tables().get(name))
+                .flatMap(live::counterpartOf)
+                .map(old -> old.definition().name())
                 .orElse(name);
     }
 

@@ -59,9 +59,7 @@ public final class MassDrop {
             Catalog.Writable table = live.catalog().tables().get(name);
             boolean loses = table == null
                     ? live.views().get(name).inputs().stream().anyMatch(this::losesItsTable)
-                    : next.catalog().tables().values().stream()
-                            .noneMatch(kept ->
-                                    kept.store().id().equals(table.store().id()));
+                    : next.catalog().counterpartOf(table).isEmpty();
             losesItsTable.put(name, loses);
         }
         return losesItsTable.get(name);

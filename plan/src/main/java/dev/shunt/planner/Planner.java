@@ -19,6 +19,7 @@ import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.planner.reuse.LiveRankings;
 import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.planner.reuse.Shortcut;
+import dev.shunt.planner.tables.RefitPlanning;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.GraphText;
@@ -189,6 +190,10 @@ public final class Planner {
                     live.catalog().grants(),
                     bound);
             Plan plan = planning.apply(precautions, Set.of());
+            if (!RefitPlanning.checksOf(plan).isEmpty()) {
+                // A row that does not fit is common, and would leave stopped views to be built again.
+                return PlanValidator.validated(live, plan, firstFreeNumber);
+            }
             if (!plan.tables().isEmpty()) {
                 return PlanValidator.validated(
                         live,

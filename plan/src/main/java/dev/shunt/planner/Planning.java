@@ -27,6 +27,7 @@ import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.planner.reuse.Placer;
 import dev.shunt.planner.reuse.Transition;
 import dev.shunt.planner.tables.BaseTables;
+import dev.shunt.planner.tables.RefitPlanning;
 import dev.shunt.planner.wiring.Edge;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -93,8 +94,7 @@ final class Planning {
                 || !stopping.isEmpty()
                 || !precautions.withoutForksOf(Set.of()).equals(Precautions.NONE);
         this.nextNumber = firstFreeNumber;
-        this.base =
-                new BaseTables(live.catalog().tables(), liveSources, graph, options.allowDataLoss(), this::takeNumber);
+        this.base = new BaseTables(live.catalog(), liveSources, graph, options.allowDataLoss(), this::takeNumber);
         var rankings = new LiveRankings(live.dataflow(), live.labels());
         this.views = normalize(graph, normalizer, rankings);
         this.refreshed = withDescendants(
@@ -108,6 +108,18 @@ final class Planning {
     }
 
     Plan plan(List<SourceFile> sources, LiveState state) {
+        if (!base.refits().isEmpty() && featureLevel < RefitPlanning.LEVEL) {
+            throw RefitPlanning.tooNew(base.refits().getFirst(), featureLevel);
+        }
+        List<Store.Table> filled = base.filledStores();
+        // Views take such a table for one that has its rows already, so all their new state is backfilled from it.
+        LiveState assumed = filled.isEmpty()
+                ? state
+                : new LiveState(live.catalog(), live.dataflow().with(filled), live.labels());
+        return RefitPlanning.addTo(planViews(sources, assumed), base.refits(), filled);
+    }
+
+    private Plan planViews(List<SourceFile> sources, LiveState state) {
         var reach = new Reach(live, state.labels(), base.tables(), views);
         Set<String> neighbours = designsAll ? reach.all() : reach.neighbours();
         if (!designsAll

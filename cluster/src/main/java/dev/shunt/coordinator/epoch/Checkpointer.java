@@ -133,6 +133,7 @@ final class Checkpointer {
         }
         boolean wanted = forOutputs
                 || hasUnsavedStep
+                || term.cutOver().wantsACheckpoint()
                 || window.wantsACheckpoint()
                 || progress.stream().anyMatch(FillProgress::finished)
                 || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)

@@ -57,6 +57,9 @@ public final class Migrations {
     private final Map<Long, CommitPoint> judgedFrom = new HashMap<>();
     private final Swaps swaps;
 
+    /** For each hold, how many requests to promote it are waiting. */
+    private final Map<Long, Integer> cuttingOver = new HashMap<>();
+
     public Migrations(LeaderTerm term, Generations generations, SpotChecks spotChecks, Planner planner) {
         swaps = new Swaps(term, planner);
         this.spotChecks = spotChecks;
@@ -94,6 +97,16 @@ public final class Migrations {
 
     /** The step is the same swap as any other, so it is void if the migration was cancelled or promoted meanwhile. */
     public CompletableFuture<ApplyReply> promote(MigrationApi.Promote request) {
+        CompletableFuture<ApplyReply> reply = tryToPromote(request, term.loop().now());
+        cuttingOver.merge(request.migration(), 1, Integer::sum);
+        term.afterwards(
+                reply.exceptionally(_ -> null),
+                () -> cuttingOver.computeIfPresent(request.migration(), (_, count) -> count > 1 ? count - 1 : null));
+        term.wake();
+        return reply;
+    }
+
+    private CompletableFuture<ApplyReply> tryToPromote(MigrationApi.Promote request, Duration since) {
         long migration = request.migration();
         Optional<CompletableFuture<ApplyReply>> ifFreed = freedHolds.promote(request);
         if (ifFreed.isPresent()) {
@@ -117,13 +130,19 @@ public final class Migrations {
             // It caught up just after a large load had chosen its twins. The client asks again.
             return watch(migration).thenApply(ApplyReply::of);
         }
+        boolean isSettled = term.ledger().hasSettledTablesOf(held.get());
+        if (!isSettled && term.loop().since(since).compareTo(LONGEST_WAIT_FOR_A_CATCH_UP) > 0) {
+            // The client asks again.
+            return watch(migration).thenApply(ApplyReply::of);
+        }
         Optional<Swaps.Finding> finding =
-                held.filter(_ -> !swaps.isBusy()).flatMap(ready -> swaps.check(ready, journal));
+                held.filter(_ -> isSettled && !swaps.isBusy()).flatMap(ready -> swaps.check(ready, journal));
         if (finding.isEmpty()) {
             var due = new CompletableFuture<Void>();
             term.loop().schedule(LeaderTerm.TICK, () -> due.complete(null));
-            return due.thenCompose(_ ->
-                    term.hasEnded() ? CompletableFuture.failedFuture(LeaderTerm.notCoordinator()) : promote(request));
+            return due.thenCompose(_ -> term.hasEnded()
+                    ? CompletableFuture.failedFuture(LeaderTerm.notCoordinator())
+                    : tryToPromote(request, since));
         }
         return switch (finding.get()) {
             case Swaps.Finding.Invalid(String why) ->
@@ -210,13 +229,20 @@ public final class Migrations {
         judgedFrom.keySet().removeIf(migration -> journal.running(migration).isEmpty());
         swaps.review(journal);
         reviewPromotions(journal);
+        List<RunningMigration> ready = journal.running().stream()
+                .filter(running -> running.readyToSwap()
+                        && (swapsUnasked(running)
+                                || cuttingOver.containsKey(running.migration().id())))
+                .filter(running -> !term.ledger().swapAwaitsLoad(running.migration()))
+                .filter(running -> spotChecks.lets(running)
+                        || term.ledger().misfitIn(running).isPresent())
+                .filter(fills::lets)
+                .toList();
+        term.cutOver().holdFor(generations.isServing() ? ready : List.of(), journal);
         if (!swaps.isBusy() && journal.swapping().isEmpty()) {
-            journal.running().stream()
-                    .filter(running ->
-                            running.readyToSwap() && (!running.migration().hold() || running.isBeingPromoted()))
-                    .filter(running -> !term.ledger().swapAwaitsLoad(running.migration()))
-                    .filter(spotChecks::lets)
-                    .filter(fills::lets)
+            ready.stream()
+                    .filter(Migrations::swapsUnasked)
+                    .filter(term.ledger()::hasSettledTablesOf)
                     .map(running -> running.isBeingPromoted()
                             ? conclusionOfPromotion(running, journal)
                             : conclusion(running, journal))
@@ -226,6 +252,10 @@ public final class Migrations {
                     .ifPresent(step -> term.afterwards(swaps.append(step), () -> {}));
         }
         watchers.removeIf(watcher -> isDue(watcher, journal) && watcher.report.complete(report(watcher.migration)));
+    }
+
+    private static boolean swapsUnasked(RunningMigration running) {
+        return !running.migration().hold() || running.isBeingPromoted();
     }
 
     /** Empty while checks that it takes up again have yet to see all the rows that were written before it was ready. */
@@ -243,6 +273,7 @@ public final class Migrations {
         }
         return ready.migration()
                 .obstacle(checks, published.failures())
+                .or(() -> term.ledger().misfitIn(ready))
                 .<Step>map(why -> new Step.RollBack(id, why, term.loop().wallMillis()))
                 .or(() -> swaps.check(ready, journal).map(finding -> switch (finding) {
                     case Swaps.Finding.Invalid(String why) ->

@@ -55,6 +55,11 @@ record SourceCopies(
         for (var entry : sourceByTable(after, next.catalog()).entrySet()) {
             String table = entry.getKey();
             StoreId store = storeOf(table, next.catalog());
+            if (live.catalog().tables().containsKey(table) && !store.equals(storeOf(table, live.catalog()))) {
+                return refusing(
+                        "Cannot change the key of %s, as it follows source %s.\nNothing was changed. Follow its origin into a new table, in a source of its own, and then drop this one."
+                                .formatted(table, entry.getValue()));
+            }
             String source = followed.getOrDefault(store, entry.getValue());
             Optional<FirstCopy> state =
                     Optional.ofNullable(followed.get(store)).map(_ -> sources.firstCopyOf(source, store));

@@ -1,11 +1,13 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.algebra.ClockTables;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.sql.text.GraphText;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -33,11 +35,18 @@ final class UnseenLosses {
     }
 
     private static boolean losesData(Catalog.Writable table, GraphVersion next) {
-        return next.catalog().tables().values().stream()
-                .noneMatch(later -> later.store().id().equals(table.store().id())
-                        && later.namesByFirstSlot()
-                                .keySet()
-                                .containsAll(table.namesByFirstSlot().keySet()));
+        return next.catalog()
+                .counterpartOf(table)
+                .filter(later -> keepsAll(table, later))
+                .isEmpty();
+    }
+
+    private static boolean keepsAll(Catalog.Writable table, Catalog.Writable later) {
+        Map<Integer, String> had = table.namesByFirstSlot();
+        had.values().removeIf(TableDefinition::isRowId);
+        return later.store().id().equals(table.store().id())
+                ? later.namesByFirstSlot().keySet().containsAll(had.keySet())
+                : later.namesByFirstSlot().values().containsAll(had.values());
     }
 
     private static boolean wasSeen(Catalog.Writable table, QueuedMigration entry, GraphText live) {

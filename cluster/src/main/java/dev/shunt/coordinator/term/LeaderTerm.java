@@ -42,6 +42,7 @@ public final class LeaderTerm {
     private final AgreedClock clock;
     private final EventLoop loop;
     private final Timelines timelines;
+    private final CutOver cutOver;
     private boolean ended;
     private boolean reviewDue;
     /** So that one which comes at each tick is logged once. */
@@ -54,6 +55,7 @@ public final class LeaderTerm {
         clock = new AgreedClock(surroundings.loop(), this::shape, ledger().publishedAtMillis());
         loop = new AgreedTimeLoop(surroundings.loop(), clock);
         timelines = new Timelines(loop::wallMillis);
+        cutOver = new CutOver(ledger());
     }
 
     public boolean followsAVouch() {
@@ -110,6 +112,10 @@ public final class LeaderTerm {
 
     public Timelines timelines() {
         return timelines;
+    }
+
+    public CutOver cutOver() {
+        return cutOver;
     }
 
     public AwaitedCopies awaitedCopies() {

@@ -436,9 +436,10 @@ public final class WriteIntake {
 
     /** Others wait for a transaction that has been admitted, and for a load that has reserved its place. */
     private boolean isDeferred(Waiting waiting) {
-        return !waiting.admitted
-                && waiting.part.load().map(this::isNewAndUnreserved).orElse(true)
-                && generations.catchUps().defers(waiting.part);
+        return term.cutOver().holdsBack(waiting.part)
+                || (!waiting.admitted
+                        && waiting.part.load().map(this::isNewAndUnreserved).orElse(true)
+                        && generations.catchUps().defers(waiting.part));
     }
 
     private boolean isHeldBackByLargeLoad(Waiting waiting) {
@@ -446,6 +447,7 @@ public final class WriteIntake {
         Optional<LoadManifest> large = newLargeLoadOf(part);
         if (large.isPresent()
                 && (term.ledger().hasMigrationWaitingForLoads()
+                        || term.cutOver().isUnderWay()
                         || lockedKeys.owesATurn()
                         || polling.anyIsAheadOf(
                                 large.get().load(),

@@ -8,7 +8,7 @@ import java.util.List;
 public record Audits(WriteAudit writes, ReadAudit reads, MigrationAudit migrations, ScanAudit scans) {
     public static Audits watching(World world, ClusterShape founders) {
         var writes = new WriteAudit(world);
-        var migrations = new MigrationAudit(world);
+        var migrations = new MigrationAudit(world, writes);
         var scans = new ScanAudit(world);
         List.of(new FenceAudit(world), new CopyAudit(world, founders), writes, migrations, scans)
                 .forEach(world::watch);

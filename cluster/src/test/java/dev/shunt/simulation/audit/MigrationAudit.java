@@ -39,6 +39,7 @@ import java.util.stream.Stream;
  */
 public final class MigrationAudit implements Observer {
     private final World world;
+    private final WriteAudit writes;
     private final Map<String, Definition> requested = new HashMap<>();
     private final Map<String, Set<String>> onlyEdits = new HashMap<>();
     private final Map<Long, String> tokens = new HashMap<>();
@@ -78,8 +79,9 @@ public final class MigrationAudit implements Observer {
     private boolean expectsOtherSemantics;
     private long versionReportedDone;
 
-    MigrationAudit(World world) {
+    MigrationAudit(World world, WriteAudit writes) {
         this.world = world;
+        this.writes = writes;
     }
 
     /** Gives the request's token. */
@@ -195,7 +197,8 @@ public final class MigrationAudit implements Observer {
     public boolean changesColumns(String view, long from, long to) {
         return Stream.of(Feature.values())
                 .filter(feature -> switch (feature) {
-                    case HIGHER_FLOOR, OTHER_KEY -> false;
+                    case HIGHER_FLOOR, OTHER_KEY, TEXT_KEYS, TEXT_COUNTERS -> false;
+                    case SMALL_REGIONS -> view.equals("by_region");
                     case NOTES -> view.equals("topics");
                     case WEIGHTS -> view.equals("loads");
                     case DOUBLED_COUNT, LARGEST_AMOUNT, COARSE_SPREAD, FAILING -> view.equals(feature.definition());
@@ -278,8 +281,19 @@ public final class MigrationAudit implements Observer {
                         requested.get(migration.submission().token()),
                         migration.plan().tables());
             }
-            case Step.Swap swap ->
+            case Step.Swap swap -> {
+                Definition before = live();
                 swapped(swap.migration(), commit.after().journal().live().number());
+                Stream.of(Feature.values())
+                        .filter(feature ->
+                                !Feature.OF_VIEWS.contains(feature) && before.has(feature) != live().has(feature))
+                        .forEach(feature -> world.count("swap: of a table, for " + feature));
+                world.check(
+                        !live().has(Feature.SMALL_REGIONS)
+                                || writes.at(commit.end()).orElseThrow().hasOnlySmallRegions(),
+                        "%s came after a write that does not fit",
+                        swap);
+            }
             case Step.RollBack step -> {
                 world.check(!versionByMigration.containsKey(step.migration()), "%s came after the swap", step);
                 rolledBack.add(step.migration());
@@ -289,6 +303,7 @@ public final class MigrationAudit implements Observer {
                                         && mending.contains(step.migration())
                                         && isAboutSettingAside(step.reason()))
                                 || isOwnRebuildMakingWay(step)
+                                || isAboutAMisfit(step.reason())
                                 || madeTo(live(), step.migration()).has(Feature.FAILING),
                         "%s without cause",
                         step);
@@ -410,6 +425,15 @@ public final class MigrationAudit implements Observer {
 
     private boolean isOwnRebuildMakingWay(Step.RollBack step) {
         return mending.contains(step.migration()) && step.reason().contains("made way");
+    }
+
+    /** Whether it names the one row that may not fit. */
+    public boolean isAboutAMisfit(String reason) {
+        boolean names = reason.contains("customers fails on the row (1, 32768)");
+        if (names) {
+            world.count("migration: stopped by a row that does not fit");
+        }
+        return names;
     }
 
     private static boolean isAboutSettingAside(String reason) {

@@ -20,6 +20,7 @@ import dev.shunt.simulation.audit.ReadAudit;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
 import dev.shunt.testing.EngineRig;
+import dev.shunt.value.Type;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -240,19 +241,22 @@ public final class Client {
 
     static List<Integer> numbers(Object[] row) {
         return Arrays.stream(row)
+                .map(value -> value instanceof String text ? Integer.valueOf(text) : value)
                 .map(value -> value == null ? null : (Integer) ((Number) value).intValue())
                 .toList();
     }
 
     private static RowChange encode(Catalog.Writable table, Put put) {
+        Object key = table.definition().columns().getFirst().type().equals(Type.TEXT)
+                ? Integer.toString(put.id())
+                : (Object) (long) put.id();
         if (put.values().isEmpty()) {
-            return EngineRig.delete(table.store(), (long) put.id());
+            return EngineRig.delete(table.store(), key);
         }
         return EngineRig.upsert(
                 table,
-                Stream.concat(Stream.of(put.id()), put.values().stream())
+                Stream.concat(Stream.of(key), put.values().stream().map(Integer::longValue))
                         .limit(table.slots().size())
-                        .map(Integer::longValue)
                         .toArray());
     }
 }

@@ -190,6 +190,11 @@ public final class Operator {
     /** Returns once the migration has ended. */
     public CompletableFuture<MigrationReport> promote(long migration) {
         return askToPromote(migration).thenCompose(reply -> {
+            if (reply.problem()
+                    .filter(problem -> audit.isAboutAMisfit(problem.message()))
+                    .isPresent()) {
+                return cancel(migration);
+            }
             world.check(reply.problem().isEmpty(), "a promotion was refused: %s", reply);
             MigrationReport report = reply.migration().orElseThrow();
             return report.phase().hasEnded() ? follow(report) : promote(migration);

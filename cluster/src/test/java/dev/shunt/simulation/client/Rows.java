@@ -2,6 +2,7 @@ package dev.shunt.simulation.client;
 
 import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.World;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -13,10 +14,16 @@ public final class Rows {
 
     private final World world;
     private final int orders;
+    private boolean drawsMisfits;
 
     public Rows(World world, int orders) {
         this.world = world;
         this.orders = orders;
+    }
+
+    /** From now on some regions are too large for {@link dev.shunt.simulation.model.Feature#SMALL_REGIONS}, while that is not live. */
+    public void alsoDrawMisfits() {
+        drawsMisfits = true;
     }
 
     /** It includes the one order of no amount, which nothing ever changes. */
@@ -61,6 +68,19 @@ public final class Rows {
         Put put;
         if (basis.catalog().tables().containsKey("notes") && world.chance(0.3)) {
             put = new Put("notes", world.between(1, 8), List.of(world.between(1, 3)), version);
+        } else if (drawsMisfits && world.chance(0.2)) {
+            Type region = basis.catalog()
+                    .tables()
+                    .get("customers")
+                    .definition()
+                    .columns()
+                    .getLast()
+                    .type();
+            put = new Put(
+                    "customers",
+                    1,
+                    List.of(region.equals(Type.INT) && world.chance(0.3) ? Short.MAX_VALUE + 1 : 1),
+                    version);
         } else if (world.chance(0.2)) {
             put = customer(world.between(0, CUSTOMERS - 1), version);
         } else {

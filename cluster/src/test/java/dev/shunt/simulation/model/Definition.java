@@ -63,15 +63,20 @@ public record Definition(SortedSet<Feature> features, boolean changelogs) {
     }
 
     private void addTables(Map<String, String> files) {
-        table(files, "customers", "region INT NOT NULL");
-        table(files, "counters", "n INT NOT NULL");
+        table(
+                files,
+                "customers",
+                false,
+                "region %s NOT NULL".formatted(has(Feature.SMALL_REGIONS) ? "SMALLINT" : "INT"));
+        table(files, "counters", has(Feature.TEXT_COUNTERS), "n INT NOT NULL");
         table(
                 files,
                 "orders",
+                has(Feature.TEXT_KEYS),
                 "customer INT NOT NULL, amount INT NOT NULL"
                         + when(Feature.WEIGHTS, ", weight INT NOT NULL DEFAULT " + DEFAULT_WEIGHT));
         if (has(Feature.NOTES)) {
-            table(files, "notes", "topic INT NOT NULL");
+            table(files, "notes", false, "topic INT NOT NULL");
         }
     }
 
@@ -111,8 +116,8 @@ public record Definition(SortedSet<Feature> features, boolean changelogs) {
         return has(feature) ? text : "";
     }
 
-    private static void table(Map<String, String> files, String name, String columns) {
-        files.put(name, "CREATE TABLE %s (id INT PRIMARY KEY, %s);".formatted(name, columns));
+    private static void table(Map<String, String> files, String name, boolean textKey, String columns) {
+        files.put(name, "CREATE TABLE %s (id %s PRIMARY KEY, %s);".formatted(name, textKey ? "TEXT" : "INT", columns));
     }
 
     private void view(Map<String, String> files, String name, String query) {

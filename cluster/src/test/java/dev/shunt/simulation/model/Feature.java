@@ -1,5 +1,7 @@
 package dev.shunt.simulation.model;
 
+import java.util.List;
+
 /** A way in which the graph can differ. Each class of change is some feature being turned on or off. */
 public enum Feature {
     /** A column that is computed on read. */
@@ -17,7 +19,16 @@ public enum Feature {
     /** A new base column with a default, and a view over it. */
     WEIGHTS,
     /** A view that divides by zero on an old row, and so must never go live. */
-    FAILING;
+    FAILING,
+    /** The orders are copied to another store, under a key of text. */
+    TEXT_KEYS,
+    /** The same for a table whose writers have read their rows. */
+    TEXT_COUNTERS,
+    /** The customers' rows are tested, and some writes do not fit. */
+    SMALL_REGIONS;
+
+    /** Those that test or copy no table. */
+    public static final List<Feature> OF_VIEWS = List.of(values()).subList(0, TEXT_KEYS.ordinal());
 
     /** The table or view whose text it changes. Two edits of one text are not merged: the later wins. */
     public String definition() {
@@ -25,7 +36,9 @@ public enum Feature {
             case DOUBLED_COUNT, LARGEST_AMOUNT, HIGHER_FLOOR, OTHER_KEY -> "by_customer";
             case COARSE_SPREAD -> "spread";
             case NOTES -> "notes";
-            case WEIGHTS -> "orders";
+            case WEIGHTS, TEXT_KEYS -> "orders";
+            case TEXT_COUNTERS -> "counters";
+            case SMALL_REGIONS -> "customers";
             case FAILING -> "shares";
         };
     }

@@ -24,6 +24,10 @@ public record Tables(Map<String, Map<Integer, Put>> rows) {
         return new Tables(next);
     }
 
+    public boolean hasOnlySmallRegions() {
+        return of("customers").values().stream().allMatch(customer -> customer.value(0) <= Short.MAX_VALUE);
+    }
+
     public int counter(int id) {
         return of("counters").containsKey(id) ? of("counters").get(id).value(0) : 0;
     }

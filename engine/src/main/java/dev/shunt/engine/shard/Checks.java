@@ -8,6 +8,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.StoreNode;
+import dev.shunt.operator.table.FilledTableOperator;
 import dev.shunt.storage.StateReader;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.SqlState;
@@ -47,10 +48,11 @@ final class Checks {
         Map<StoreId, Watched> known = checks;
         checks = new LinkedHashMap<>();
         for (StoreNode node : program.stores()) {
-            if (node.store() instanceof Store.Check check) {
-                Watched watched = Objects.requireNonNullElseGet(known.get(check.id()), Watched::new);
+            if (node.store() instanceof Store.Check || node.operator() instanceof FilledTableOperator) {
+                Watched watched =
+                        Objects.requireNonNullElseGet(known.get(node.store().id()), Watched::new);
                 watched.node = node;
-                checks.put(check.id(), watched);
+                checks.put(node.store().id(), watched);
             }
         }
     }
@@ -71,17 +73,28 @@ final class Checks {
 
     /** Its inputs may differ in width, and each width has its own trace. */
     private static Optional<RowFailure> read(StoreNode check, Map<String, Trace> traces, WorkContext work) {
-        for (Trace trace : new TreeMap<>(traces).values()) {
-            var row = new Object[trace.shape().width()];
-            var columns = new BitSet();
-            columns.set(0, row.length);
-            BatchCursor cursor = trace.scan(PositionRange.ALL, columns, work);
-            for (WeightedBatch rows = cursor.next(); rows != null; rows = cursor.next()) {
-                WeightedBatch shown = rows.whereWeight(weight -> weight > 0);
-                if (shown.size() > 0) {
-                    Arrays.setAll(row, column -> shown.get(column, 0));
-                    return Optional.of(describe(check.store().id(), row));
-                }
+        if (check.operator() instanceof FilledTableOperator) {
+            return FilledTableOperator.surplusOf(traces)
+                    .flatMap(surplus -> firstRow(surplus, work))
+                    .map(row -> collision(check.store(), row));
+        }
+        return new TreeMap<>(traces)
+                .values().stream()
+                        .flatMap(trace -> firstRow(trace, work).stream())
+                        .findFirst()
+                        .map(row -> describe(check.store().id(), row));
+    }
+
+    private static Optional<Object[]> firstRow(Trace trace, WorkContext work) {
+        var row = new Object[trace.shape().width()];
+        var columns = new BitSet();
+        columns.set(0, row.length);
+        BatchCursor cursor = trace.scan(PositionRange.ALL, columns, work);
+        for (WeightedBatch rows = cursor.next(); rows != null; rows = cursor.next()) {
+            WeightedBatch shown = rows.whereWeight(weight -> weight > 0);
+            if (shown.size() > 0) {
+                Arrays.setAll(row, column -> shown.get(column, 0));
+                return Optional.of(row);
             }
         }
         return Optional.empty();
@@ -89,11 +102,22 @@ final class Checks {
 
     private static RowFailure describe(StoreId check, Object[] row) {
         String[] stateAndMessage = ((String) row[0]).split(":", 2);
-        String values = Arrays.stream(row, 1, row.length)
-                .map(value -> value == null ? "null" : brief(ValueText.format(value)))
-                .collect(Collectors.joining(", ", "(", ")"));
         return new RowFailure(
-                check, SqlState.valueOf(stateAndMessage[0]), brief(stateAndMessage[1].strip()), brief(values));
+                check,
+                SqlState.valueOf(stateAndMessage[0]),
+                brief(stateAndMessage[1].strip()),
+                show(row, 1, row.length));
+    }
+
+    private static RowFailure collision(Store table, Object[] row) {
+        String message = "another row has the key %s too".formatted(show(row, 0, table.partitionWidth()));
+        return new RowFailure(table.id(), SqlState.UNIQUE_VIOLATION, message, show(row, 0, row.length));
+    }
+
+    private static String show(Object[] row, int from, int until) {
+        return brief(Arrays.stream(row, from, until)
+                .map(value -> value == null ? "null" : brief(ValueText.format(value)))
+                .collect(Collectors.joining(", ", "(", ")")));
     }
 
     private static String brief(String text) {

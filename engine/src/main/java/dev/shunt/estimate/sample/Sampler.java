@@ -9,6 +9,7 @@ import dev.shunt.operator.PartShape;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.operator.output.OutputOperator;
 import dev.shunt.operator.ranking.RankingOperator;
+import dev.shunt.operator.table.TableOperator;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.Trace;
 import dev.shunt.value.ByteWriter;
@@ -50,9 +51,11 @@ final class Sampler {
      * @param work is charged for the sample's long values, until it is closed
      * @param mostLongBytes once those have passed this, fewer rows stand for all
      */
-    Sampler(Store store, Map<String, Trace> state, WorkContext work, long mostLongBytes) {
+    Sampler(Store sampled, Map<String, Trace> state, WorkContext work, long mostLongBytes) {
         this.mostLongBytes = mostLongBytes;
-        this.store = store;
+        store = sampled instanceof Store.Index index && index.becomes().isPresent()
+                ? index.becomes().get()
+                : sampled;
         this.work = work;
         memory = work.newReservation();
         trace = state.entrySet().stream()
@@ -60,6 +63,7 @@ final class Sampler {
                         || PartShape.accumulatorsIn(part.getKey())
                                 .contains(groups.accumulators().getFirst().id()))
                 .map(part -> switch (store) {
+                    case Store.Table _ -> TableOperator.traceOf(state).orElse(part.getValue());
                     case Store.Ranking _ -> RankingOperator.rowsOf(state);
                     case Store.Output output -> new OutputOperator(output).allRows(state);
                     case Store _ -> part.getValue();

@@ -16,19 +16,21 @@ import dev.shunt.operator.StoreRows;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
+import dev.shunt.value.LongForm;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 
 /**
  * Keeps a base table, as the latest row of each key. A stored row is the number of slots that it was written with, and then those, so a
  * new slot costs nothing: in the rows that lack it, it reads as its missing value.
  */
 public final class TableOperator implements StoreOperator {
-    private static final String PART = "rows";
+    static final String PART = "rows";
 
     private final Store.Table table;
     private final RowOrder order;
@@ -119,6 +121,31 @@ public final class TableOperator implements StoreOperator {
     /** The rows in runs that were copied from a shard, the oldest first, and whose trace had so many columns. */
     public StoreRows rows(int width, List<Run> runs) {
         return new TableRows(table, new Trace(shapeOf(width), runs));
+    }
+
+    BatchShape shapeOfSlots() {
+        return shapeOf(TableRows.columnOf(table.missingValues().size()));
+    }
+
+    /** For rows that have all its slots. One of negative weight is a tombstone. */
+    WeightedBatch asStored(WeightedBatch rows) {
+        int slots = rows.columns().length;
+        var widths = new long[rows.size()];
+        Arrays.fill(widths, slots);
+        var columns = new Vector[TableRows.columnOf(slots)];
+        columns[TableRows.WIDTH] = new Vector.Longs(LongForm.INTEGER, widths, null);
+        System.arraycopy(rows.columns(), 0, columns, TableRows.columnOf(0), slots);
+        return new WeightedBatch(columns, rows.weights(), rows.size());
+    }
+
+    /** A state from before the swap may still have the surplus of a {@link FilledTableOperator}, whose rows cancel. */
+    public static Optional<Trace> traceOf(Map<String, Trace> state) {
+        return Optional.ofNullable(state.get(PART));
+    }
+
+    @Override
+    public Map<String, Trace> adopt(Map<String, Trace> state) {
+        return traceOf(state).map(rows -> Map.of(PART, rows)).orElse(Map.of());
     }
 
     private BatchShape shapeOf(int width) {

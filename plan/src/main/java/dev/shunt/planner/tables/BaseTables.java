@@ -1,5 +1,7 @@
 package dev.shunt.planner.tables;
 
+import static dev.shunt.planner.tables.Refit.names;
+
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.Renaming;
@@ -9,6 +11,7 @@ import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.TableChange;
 import dev.shunt.change.TableChange.Action;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Catalog.Writable;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -21,33 +24,39 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
-/** Changes base tables without touching a row. What would need the rows tested or rewritten is refused. */
+/**
+ * Gives each desired table its store and slots. Most changes touch no row. One that some row may not fit has a {@link Refit}, and so has
+ * one of the key, which takes a new store.
+ */
 public final class BaseTables {
     /** A scan carries its table's missing values. This leaves room for those of columns that are added later. */
     private static final long MAX_CARRIED_BYTES = 32 << 20;
 
+    private final Catalog catalog;
+    private final IntSupplier numbers;
+    private final List<Refit> refits = new ArrayList<>();
     private final boolean allowDataLoss;
+
     private final List<SourceFile> liveSources;
     private Optional<List<Renaming>> liveRenamings = Optional.empty();
     private final Map<String, Writable> tables = new LinkedHashMap<>();
     private final List<TableChange> changes = new ArrayList<>();
 
     public BaseTables(
-            Map<String, Writable> live,
-            List<SourceFile> liveSources,
-            Graph desired,
-            boolean allowDataLoss,
-            IntSupplier numbers) {
+            Catalog catalog, List<SourceFile> liveSources, Graph desired, boolean allowDataLoss, IntSupplier numbers) {
+        Map<String, Writable> live = catalog.tables();
+        this.catalog = catalog;
+        this.numbers = numbers;
         this.allowDataLoss = allowDataLoss;
         this.liveSources = liveSources;
         var names = FormerNames.ofTables(desired, live.keySet(), this::isLive);
         for (TableDefinition table : desired.tables()) {
             Writable before = live.get(names.liveName(table.name()));
-            tables.put(
-                    table.name(),
-                    before == null ? create(table, new StoreId(numbers.getAsInt())) : alter(before, table, desired));
+            tables.put(table.name(), before == null ? create(table) : alter(before, table, desired));
         }
         for (String name : names.dropped()) {
             if (!ClockTables.has(name)) {
@@ -65,70 +74,197 @@ public final class BaseTables {
         return changes;
     }
 
-    /** Whether every one of these tables' columns stays as it is. */
-    public boolean keepsAllOf(Map<String, Writable> live) {
-        return live.entrySet().stream()
-                .allMatch(table -> tables.containsKey(table.getKey())
-                        && tables.get(table.getKey())
-                                .definition()
-                                .columns()
-                                .containsAll(table.getValue().definition().columns()));
+    public List<Refit> refits() {
+        return refits;
     }
 
-    private Writable create(TableDefinition table, StoreId id) {
+    /** Those that are not live, and have rows by the swap. */
+    public List<Store.Table> filledStores() {
+        return refits.stream()
+                .map(refit -> refit.table().store())
+                .filter(store -> catalog.tables().values().stream()
+                        .noneMatch(live -> live.store().id().equals(store.id())))
+                .toList();
+    }
+
+    /** Whether every one of these tables' columns stays as it is. */
+    public boolean keepsAllOf(Map<String, Writable> live) {
+        return refits.isEmpty()
+                && live.entrySet().stream()
+                        .allMatch(table -> tables.containsKey(table.getKey())
+                                && tables.get(table.getKey())
+                                        .definition()
+                                        .columns()
+                                        .containsAll(
+                                                table.getValue().definition().columns()));
+    }
+
+    private Writable create(TableDefinition table) {
         note(table.name(), Action.CREATE, "it starts empty");
+        return inNewStore(
+                table, IntStream.range(0, table.columns().size()).boxed().toList());
+    }
+
+    /** @param order the column of each slot */
+    private Writable inNewStore(TableDefinition table, List<Integer> order) {
+        List<ColumnDefinition> columns =
+                order.stream().map(table.columns()::get).toList();
         List<Expression.Constant> missing =
-                table.columns().stream().map(ColumnDefinition::defaultValue).toList();
+                columns.stream().map(ColumnDefinition::defaultValue).toList();
         if (Slots.storedBytes(missing) > MAX_CARRIED_BYTES) {
             // No row of a new table lacks a slot, so these values are never read.
-            missing = table.columns().stream()
+            missing = columns.stream()
                     .map(column -> new Expression.Constant(null, column.type()))
                     .toList();
         }
+        List<Integer> key = table.primaryKey().stream().map(order::indexOf).toList();
         return new Writable(
                 table,
-                new Store.Table(id, table.primaryKey(), missing),
-                IntStream.range(0, missing.size()).boxed().toList());
+                new Store.Table(new StoreId(numbers.getAsInt()), key, missing),
+                IntStream.range(0, order.size()).mapToObj(order::indexOf).toList());
     }
 
     private Writable alter(Writable before, TableDefinition table, Graph desired) {
+        TableDefinition old = before.definition();
         var names = FormerNames.ofColumns(
                 desired,
                 table,
-                names(before.definition()),
-                renaming -> isLive(new Renaming(before.definition().name(), renaming.column(), renaming.formerName())));
-        if (before.definition().equals(table)) {
+                names(old),
+                renaming -> isLive(new Renaming(old.name(), renaming.column(), renaming.formerName())));
+        if (old.equals(table)) {
             return before;
         }
-        if (!keyNames(before.definition())
-                .equals(keyNames(table).stream().map(names::liveName).toList())) {
-            throw Slots.refusal("change the primary key of " + table.name(), "its rows are stored by it");
+        names.dropped().stream()
+                .filter(name -> !TableDefinition.isRowId(name))
+                .forEach(name -> permitLoss("column " + table.name() + "." + name, names));
+        List<Integer> positions = names(table).stream()
+                .map(name -> names(old).indexOf(names.liveName(name)))
+                .toList();
+        var renamed = new ArrayList<String>();
+        if (!old.name().equals(table.name())) {
+            renamed.add("it was " + old.name());
         }
-        names.dropped().forEach(name -> permitLoss("column " + table.name() + "." + name, names));
-        var slots = new Slots(before, table);
-        var reasons = new ArrayList<String>();
-        if (!before.definition().name().equals(table.name())) {
-            reasons.add("it was " + before.definition().name());
-        }
-        for (ColumnDefinition column : table.columns()) {
-            String liveName = names.liveName(column.name());
-            int position = names(before.definition()).indexOf(liveName);
-            if (position < 0) {
-                slots.add(column);
-            } else {
-                slots.keep(position, column);
+        for (int column = 0; column < positions.size(); column++) {
+            String name = table.columns().get(column).name();
+            int position = positions.get(column);
+            requireValues(
+                    table, column, Optional.of(position).filter(at -> at >= 0).map(old.columns()::get));
+            if (!names.liveName(name).equals(name)) {
+                renamed.add(name + " was " + names.liveName(name));
             }
-            if (!liveName.equals(column.name())) {
-                reasons.add(column.name() + " was " + liveName);
+        }
+        if (keepsKey(old, table, positions)) {
+            return inPlace(before, table, positions, renamed);
+        }
+        if (!renamed.isEmpty()) {
+            throw new Refusal("Cannot change the key of %s together with a name (%s). Apply one, and then the other."
+                    .formatted(table.name(), renamed.getFirst()));
+        }
+        return copy(before, table);
+    }
+
+    private static void requireValues(TableDefinition table, int position, Optional<ColumnDefinition> old) {
+        ColumnDefinition column = table.columns().get(position);
+        String name = table.name() + "." + column.name();
+        if (old.isPresent()) {
+            var change = new TypeChange(old.get().type(), column.type());
+            change.obstacle().ifPresent(why -> {
+                throw new Refusal(
+                        "Cannot change %s from %s to %s: %s. Add a new column, fill it with UPDATE, and drop the old one."
+                                .formatted(
+                                        name,
+                                        change.from().sqlName(),
+                                        change.to().sqlName(),
+                                        why));
+            });
+        } else if (Refit.isRequired(table, position)
+                && column.defaultValue().value() == null
+                && !column.equals(TableDefinition.ROW_ID)) {
+            throw new Refusal(
+                    "Cannot add %s as NOT NULL: the rows that are there would have no value. Give it a DEFAULT."
+                            .formatted(name));
+        }
+    }
+
+    /** Rows are sorted and spread by their key as it is stored. */
+    private static boolean keepsKey(TableDefinition old, TableDefinition table, List<Integer> positions) {
+        return old.primaryKey()
+                        .equals(table.primaryKey().stream().map(positions::get).toList())
+                && table.primaryKey().stream()
+                        .allMatch(column -> new TypeChange(
+                                        old.columns().get(positions.get(column)).type(),
+                                        table.columns().get(column).type())
+                                .keepsForm());
+    }
+
+    private Writable inPlace(Writable before, TableDefinition table, List<Integer> positions, List<String> renamed) {
+        var slots = new Slots(before, table);
+        for (int column = 0; column < positions.size(); column++) {
+            if (positions.get(column) < 0) {
+                slots.add(table.columns().get(column));
+            } else {
+                slots.keep(positions.get(column), table.columns().get(column));
             }
         }
         Writable after = slots.table();
-        reasons.add(
-                after.conversions().equals(before.conversions())
-                        ? "its stored rows are valid as they are, and read a new column as its default"
-                        : "its stored rows stay as they are, and are converted to the wider type on read");
-        note(table.name(), Action.ALTER, String.join("; ", reasons));
+        boolean converts = !after.conversions().equals(before.conversions());
+        var reasons = new ArrayList<>(renamed);
+        Refit refit = Refit.inPlace(catalog, before, after);
+        if (refit.testsRows()) {
+            reasons.add(
+                    "its stored rows are tested, and stay as they are" + (converts ? ", to be converted on read" : ""));
+            note(
+                    refit,
+                    Action.ALTER,
+                    ChangeClass.BACKFILL,
+                    String.join("; ", reasons),
+                    "a row may not fit",
+                    List.of(before));
+        } else {
+            reasons.add(
+                    converts
+                            ? "its stored rows stay as they are, and are converted to the wider type on read"
+                            : "its stored rows are valid as they are, and read a new column as its default");
+            note(table.name(), Action.ALTER, String.join("; ", reasons));
+        }
         return after;
+    }
+
+    private Writable copy(Writable before, TableDefinition table) {
+        Writable after = inNewStore(table, keyFirst(table));
+        String key = table.hasRowId()
+                ? "without a key"
+                : table.primaryKey().stream()
+                        .map(names(table)::get)
+                        .collect(Collectors.joining(", ", "under the key (", ")"));
+        note(
+                Refit.copying(catalog, before, after),
+                Action.ALTER,
+                ChangeClass.GREEN,
+                "its rows are copied out of sight, " + key,
+                "its rows are stored by their key",
+                List.of(before));
+        return after;
+    }
+
+    private static List<Integer> keyFirst(TableDefinition table) {
+        return Stream.concat(
+                        table.primaryKey().stream(),
+                        IntStream.range(0, table.columns().size()).boxed())
+                .distinct()
+                .toList();
+    }
+
+    private void note(
+            Refit refit, Action action, ChangeClass cost, String reason, String obstacle, List<Writable> read) {
+        refits.add(refit);
+        changes.add(new TableChange(
+                refit.table().definition().name(),
+                action,
+                cost,
+                reason,
+                obstacle,
+                read.stream().map(table -> table.definition().name()).toList()));
     }
 
     /** Few plans ask, so the live text is parsed only then. */
@@ -150,13 +286,5 @@ public final class BaseTables {
 
     private void note(String name, Action action, String reason) {
         changes.add(new TableChange(name, action, ChangeClass.METADATA, reason, "", List.of()));
-    }
-
-    private static List<String> names(TableDefinition table) {
-        return table.columns().stream().map(ColumnDefinition::name).toList();
-    }
-
-    private static List<String> keyNames(TableDefinition table) {
-        return table.primaryKey().stream().map(names(table)::get).toList();
     }
 }

@@ -6,11 +6,8 @@ import dev.shunt.dataflow.Catalog.Conversion;
 import dev.shunt.dataflow.Catalog.Writable;
 import dev.shunt.dataflow.Store;
 import dev.shunt.expression.Expression;
-import dev.shunt.expression.Function;
-import dev.shunt.expression.logic.Facts;
 import dev.shunt.planner.Refusal;
 import dev.shunt.value.RowCodec;
-import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,11 +41,6 @@ final class Slots {
     }
 
     void add(ColumnDefinition column) {
-        if (column.notNull() && column.defaultValue().value() == null) {
-            throw new Refusal(
-                    "Cannot add %s as NOT NULL: the rows that are there would have no value. Give it a DEFAULT."
-                            .formatted(nameOf(column)));
-        }
         take(column.defaultValue());
     }
 
@@ -56,20 +48,9 @@ final class Slots {
     void keep(int position, ColumnDefinition column) {
         ColumnDefinition old = before.definition().columns().get(position);
         int slot = before.slots().get(position);
-        if (column.notNull() && !old.notNull()) {
-            throw refusal("make " + nameOf(column) + " NOT NULL", "its rows may hold NULLs");
-        }
-        if (column.type().includes(old.type())) {
+        if (new TypeChange(old.type(), column.type()).keepsForm()) {
             slots.add(slot);
             return;
-        }
-        String change = "change %s from %s to %s"
-                .formatted(nameOf(column), old.type().sqlName(), column.type().sqlName());
-        if (!losesNothing(old.type(), column.type())) {
-            throw refusal(change, "not every value can be converted without loss");
-        }
-        if (before.definition().primaryKey().contains(position)) {
-            throw refusal(change, "its rows are stored by it");
         }
         conversions.add(new Conversion(slot, old.type(), missingValues.size(), column.type()));
         take(new Expression.Constant(null, column.type()));
@@ -97,11 +78,6 @@ final class Slots {
         return new Writable(table, store, List.copyOf(slots), List.copyOf(conversions));
     }
 
-    static Refusal refusal(String action, String why) {
-        return new Refusal("Cannot %s: %s. Add a new column or table, copy the data to it, and drop the old one."
-                .formatted(action, why));
-    }
-
     static long storedBytes(List<Expression.Constant> values) {
         return values.stream()
                 .map(Expression.Constant::value)
@@ -124,23 +100,5 @@ final class Slots {
     private void take(Expression.Constant missingValue) {
         slots.add(missingValues.size());
         missingValues.add(missingValue);
-    }
-
-    private static boolean losesNothing(Type from, Type to) {
-        var value = new Expression.Column(0, from);
-        return switch (to.kind()) {
-            case NUMERIC ->
-                Facts.scale(value).isPresent()
-                        && (to.precision() == Type.UNCONSTRAINED
-                                || to.scale() >= Facts.scale(value).getAsInt())
-                        && !Facts.canFail(new Expression.Call(Function.CAST, List.of(value), to));
-            case DOUBLE -> Type.INT.includes(from);
-            case TIMESTAMP -> from.equals(Type.DATE);
-            default -> false;
-        };
-    }
-
-    private String nameOf(ColumnDefinition column) {
-        return table.name() + "." + column.name();
     }
 }

@@ -1,0 +1,182 @@
+package dev.shunt.planner;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.ChangeClass;
+import dev.shunt.dataflow.RowFailure;
+import dev.shunt.planner.PlannerRig.Write;
+import dev.shunt.planner.tables.RefitPlanning;
+import dev.shunt.testing.Postgres;
+import dev.shunt.testing.RandomSizes;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Tables that change under random writes, failovers and missed epochs. PostgreSQL says which rows do not fit, and what all views hold. */
+class TableChangesTest {
+    private static final int FIRST = Integer.getInteger("tables.first", 1);
+    private static final int SEEDS = Integer.getInteger("tables.seeds", 4);
+    private static final String COLUMNS = "id INT, k INT NOT NULL, x BIGINT, n NUMERIC(7,2), s TEXT, PRIMARY KEY (id)";
+    private static final String REST = """
+            CREATE TABLE u (id INT PRIMARY KEY, t INT);
+            CREATE MATERIALIZED VIEW plain AS SELECT * FROM t;
+            CREATE MATERIALIZED VIEW totals AS SELECT k, count(x) AS xs, count(s) AS ss, sum(n) AS n, max(x) AS most FROM t GROUP BY k;
+            CREATE MATERIALIZED VIEW keyed AS SELECT x, s, count(*) AS n FROM t GROUP BY x, s;
+            CREATE MATERIALIZED VIEW looked_up AS SELECT t.k, count(*) AS n FROM u JOIN t ON t.id::int = u.t GROUP BY t.k;
+            CREATE MATERIALIZED VIEW by_k AS SELECT u.id, t.s FROM u LEFT JOIN t ON t.k = u.t;
+            CREATE MATERIALIZED VIEW looking AS SELECT u.t, sum(t.n) AS n FROM t JOIN u ON u.id = t.k GROUP BY u.t;
+            CREATE MATERIALIZED VIEW ranked WITH (changelog = '1 h') AS SELECT id, rank() OVER (PARTITION BY k ORDER BY id) AS r FROM t;
+            """;
+
+    enum Edit {
+        NOT_NULL("x BIGINT", "x BIGINT NOT NULL", ChangeClass.BACKFILL, "x IS NULL"),
+        NARROWER_INTEGER("x BIGINT", "x SMALLINT", ChangeClass.BACKFILL, "x > 32767"),
+        NARROWER_KEY("id INT", "id SMALLINT", ChangeClass.BACKFILL, "FALSE"),
+        SHORTER_TEXT("s TEXT", "s VARCHAR(1)", ChangeClass.BACKFILL, "length(s) > 1"),
+        PADDED_TEXT("s TEXT", "s CHAR(2)", ChangeClass.BACKFILL, "length(s) > 2"),
+        FEWER_DECIMALS("n NUMERIC(7,2)", "n NUMERIC(7,1)", ChangeClass.BACKFILL, "n <> round(n, 1)"),
+        FEWER_DIGITS("n NUMERIC(7,2)", "n NUMERIC(3,2)", ChangeClass.BACKFILL, "n >= 10"),
+        TO_TEXT("x BIGINT", "x TEXT", ChangeClass.METADATA, "FALSE"),
+        FROM_TEXT("s TEXT", "s INT NOT NULL", ChangeClass.BACKFILL, "s IS NULL OR s = 'abc'"),
+        KEY_TO_TEXT("id INT", "id TEXT", ChangeClass.GREEN, "FALSE"),
+        LONGER_KEY("KEY (id)", "KEY (k, id)", ChangeClass.GREEN, "FALSE"),
+        NULLABLE_KEY("KEY (id)", "KEY (s, id)", ChangeClass.GREEN, "s IS NULL"),
+        OTHER_KEY("KEY (id)", "KEY (k)", ChangeClass.GREEN, "id NOT IN (SELECT max(id) FROM t GROUP BY k)"),
+        KEY_AND_TYPE(
+                "s TEXT, PRIMARY KEY (id)",
+                "s INT, PRIMARY KEY (n, k)",
+                ChangeClass.GREEN,
+                "s = 'abc' OR n IS NULL OR id NOT IN (SELECT min(id) FROM t GROUP BY n, k)");
+
+        private final String columns;
+        private final ChangeClass cost;
+        private final String misfits;
+
+        Edit(String old, String replacement, ChangeClass cost, String misfits) {
+            columns = COLUMNS.replace(old, replacement);
+            this.cost = cost;
+            this.misfits = misfits;
+        }
+    }
+
+    private static Connection postgres;
+
+    @BeforeAll
+    static void connect() throws SQLException {
+        postgres = Postgres.shared().freshDatabase();
+    }
+
+    @AfterAll
+    static void disconnect() throws SQLException {
+        postgres.close();
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aTableChangesAndGoesBackOnceItsRowsFit(Edit edit) throws SQLException {
+        for (int seed = FIRST; seed < FIRST + SEEDS; seed++) {
+            var random = new Random(31L * seed + edit.ordinal());
+            Postgres.execute(
+                    postgres,
+                    "DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE TABLE t (%s); %s"
+                            .formatted(COLUMNS, REST.lines().findFirst().orElseThrow()));
+            try (var rig = new PlannerRig(postgres, graph(COLUMNS))) {
+                rig.sized(RandomSizes.of(seed));
+                rig.epoch(writes(random, 60), 0);
+                Plan plan = rig.begin(graph(edit.columns), PlannerRig.RETAINING);
+                assertThat(plan.tables().getFirst().changeClass()).isEqualTo(edit.cost);
+                if (seed % 2 == 0) {
+                    rig.failOverBetweenRanges();
+                }
+                for (int epoch = 0; epoch < 8; epoch++) {
+                    if (seed % 3 == 0 && random.nextInt(3) == 0) {
+                        rig.missedEpoch(writes(random, 6), 4);
+                    } else {
+                        rig.epoch(writes(random, 6), 4);
+                    }
+                }
+                rig.fill();
+                for (int epoch = 0; epoch < 3; epoch++) {
+                    requireVerdict(rig.epoch(writes(random, 6), 0).failures(), plan, edit);
+                    List<Write> mend = List.of(new Write("t", "DELETE FROM t WHERE " + edit.misfits));
+                    requireVerdict(rig.epoch(mend, 0).failures(), plan, edit);
+                }
+                rig.verify("before the swap of seed " + seed);
+                swap(rig, plan, edit.columns);
+                rig.epoch(
+                        List.of(
+                                new Write("t", "DELETE FROM t WHERE k = 2"),
+                                new Write("t", "UPDATE t SET x = '7' WHERE k = 3")),
+                        0);
+                rig.verify("after the swap of seed " + seed);
+
+                Plan back = rig.begin(graph(COLUMNS), PlannerRig.USUAL);
+                assertThat(rig.fill().failures()).isEmpty();
+                swap(rig, back, COLUMNS);
+                rig.epoch(writes(random, 20), 0);
+                rig.verify("back again, of seed " + seed);
+            }
+        }
+    }
+
+    private static void requireVerdict(List<RowFailure> failures, Plan plan, Edit edit) throws SQLException {
+        assertThat(failures.stream().map(RowFailure::check).anyMatch(RefitPlanning.checksOf(plan)::contains))
+                .as("whether a row is reported, of %s", failures)
+                .isEqualTo(!Postgres.query(postgres, "SELECT 1 FROM t WHERE " + edit.misfits)
+                        .isEmpty());
+    }
+
+    private static void swap(PlannerRig rig, Plan plan, String columns) throws SQLException {
+        rig.swap(plan);
+        Postgres.execute(postgres, """
+                CREATE TABLE next (%s);
+                INSERT INTO next SELECT r.* FROM t, json_populate_record(NULL::next, (
+                    SELECT json_object_agg(key, rtrim(value)) FROM json_each_text(to_json(t)))) r;
+                DROP TABLE t;
+                ALTER TABLE next RENAME TO t;
+                ALTER INDEX next_pkey RENAME TO t_pkey
+                """.formatted(columns));
+    }
+
+    private static List<Write> writes(Random random, int count) {
+        return Stream.generate(() -> write(random)).limit(count).toList();
+    }
+
+    private static Write write(Random random) {
+        int id = random.nextInt(50);
+        return switch (random.nextInt(8)) {
+            case 0 -> new Write("t", "DELETE FROM t WHERE id = " + id);
+            case 1, 2 ->
+                new Write(
+                        "u",
+                        "INSERT INTO u VALUES (%d, %d) ON CONFLICT (id) DO UPDATE SET t = EXCLUDED.t"
+                                .formatted(id % 12, random.nextInt(20)));
+            default ->
+                new Write(
+                        "t",
+                        ("INSERT INTO t VALUES (%d, %d, %s, %s, %s) ON CONFLICT (id) DO UPDATE"
+                                        + " SET k = EXCLUDED.k, x = EXCLUDED.x, n = EXCLUDED.n, s = EXCLUDED.s")
+                                .formatted(
+                                        id,
+                                        random.nextInt(random.nextBoolean() ? 4 : 30),
+                                        oneOf(random, "1", "2", "3", "9", "10", "11", "40000", "NULL"),
+                                        oneOf(random, "1", "1.5", "2", "2.5", "3", "1.25", "12", "NULL"),
+                                        oneOf(random, "'1'", "'2'", "'3'", "'4'", "'5'", "'10'", "'abc'", "NULL")));
+        };
+    }
+
+    private static String oneOf(Random random, String... values) {
+        return values[random.nextInt(values.length)];
+    }
+
+    private static List<SourceFile> graph(String columns) {
+        return List.of(new SourceFile("graph.sql", "CREATE TABLE t (%s);%n%s".formatted(columns, REST)));
+    }
+}

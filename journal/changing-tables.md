@@ -1,0 +1,33 @@
+# Tables change by a check, a copy and a cut-over
+
+## The problem
+Another key, `INT` to `TEXT`, a narrower type and `SET NOT NULL` were refused (Q11 to Q13). An independent test (model-run) ranked that second among its reasons not to adopt Shunt.
+Tables are the one thing that cannot be computed again, so the options were judged first by how they could lose a row. Only the chosen ones were built.
+
+## How the new table is filled
+| Option | Why not, or why |
+|---|---|
+| Writers write both tables, and a job copies ranges, as in gh-ost | A blind write does not know the old row, so it cannot delete that under its new key. Sessions, loads and sources would each need it |
+| A derived store that keeps the latest row of each key | It is not a sum. If `a` and `b` share a new key for a moment and `a` is then deleted, `b` is lost, and a backfill's buffer hides that there ever was a collision |
+| An index that stays a multiset after the swap | Every later write would read the whole old row, and backups and new slots would need a second form |
+| **An index whose state is a table's trace and a surplus** | It is a sum, so backfills, ranges, holds, twins and catch-ups work unchanged. The surplus is the check for collisions. With none, the swap changes no byte |
+
+Views are planned as if the new table were live and full. Their backfills then wait for its own, as for any store.
+
+## Most changes need no copy
+A copy gives the table another identity, so every view below it is computed again. A test of the rows is enough unless the key changes: narrowed values are stored as they were, and
+others [move to a new slot](base-columns.md). The planner may assume `NOT NULL` in hidden state while a NULL is still there, since a store is a function of its inputs, and is right once they fit.
+
+## The cut-over
+The swap needs two things of every logged write to the table. It must have been through the check. And it must be in a checkpoint, since a replay runs under the version that is live by
+then: it would drop a write to a store that has gone, or feed a NULL that was later mended to a `count(x)` that has become a `count(*)`.
+
+| Option | Why not, or why |
+|---|---|
+| Check each write at its gateway, under both definitions | It cannot see collisions, and would refuse writes for a change that may be cancelled |
+| Keep the old table and its edge until a checkpoint has passed the swap | Writers must still wait for the check's epoch. It saves a checkpoint's time, for a table with two kinds of input |
+| **Hold the table's writers for an epoch and a checkpoint** | The ledger voids a swap unless both hold, so the pause itself is only in the coordinator's memory, and a failover needs no care |
+
+## Tests
+`TableChangesTest` runs each kind against PostgreSQL, with batches of 1 to 8 rows, failovers and missed epochs. `RandomFaultsTest` copies two tables and narrows a third through storms, with
+writes that do not fit. It found that a queued change took a copy for a loss of data.

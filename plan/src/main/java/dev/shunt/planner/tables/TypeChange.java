@@ -1,0 +1,81 @@
+package dev.shunt.planner.tables;
+
+import dev.shunt.expression.Calls;
+import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Facts;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.Type;
+import dev.shunt.value.Type.Kind;
+import dev.shunt.value.TypeDescriptor.Category;
+import java.util.List;
+import java.util.Optional;
+
+/** What another type means for a column's values. None is ever rounded or cut short: one that would be does not fit. */
+record TypeChange(Type from, Type to) {
+    /** Why no value can be converted, if none can. */
+    Optional<String> obstacle() {
+        if (dependsOnTheZone()) {
+            return Optional.of("its values would depend on a time zone");
+        } else if (losesNothing()) {
+            return Optional.empty();
+        }
+        try {
+            var _ = fits(new Expression.Column(0, from));
+            return Optional.empty();
+        } catch (SqlException noCast) {
+            return Optional.of("there is no cast between the two that could keep its values");
+        }
+    }
+
+    private boolean dependsOnTheZone() {
+        return (from.kind().element() == Kind.TIMESTAMPTZ) != (to.kind().element() == Kind.TIMESTAMPTZ);
+    }
+
+    /** Whether each value that fits is stored just as it was. */
+    boolean keepsForm() {
+        boolean pads = to.kind().element() == Kind.CHAR;
+        return to.includes(from) || (from.includes(to) && from.scale() == to.scale() && !pads);
+    }
+
+    /** Whether every value fits, so that no row has to be tested. */
+    boolean losesNothing() {
+        var value = new Expression.Column(0, from);
+        return to.includes(from)
+                || switch (to.kind()) {
+                    case NUMERIC ->
+                        Facts.scale(value).isPresent()
+                                && (to.precision() == Type.UNCONSTRAINED
+                                        || to.scale() >= Facts.scale(value).getAsInt())
+                                && !Facts.canFail(convert(value));
+                    case DOUBLE -> Type.INT.includes(from);
+                    case TIMESTAMP -> from.equals(Type.DATE);
+                    case TEXT -> true;
+                    default -> false;
+                };
+    }
+
+    /** NULL where the cast fails, as flows evaluate it. */
+    Expression convert(Expression value) {
+        return to.equals(from) ? value : new Expression.Call(Function.CAST, List.of(value), to);
+    }
+
+    /**
+     * For a value that is not NULL. It must be the same when it is cast back. Text only spells a value, so it is compared as what
+     * it spells: '007' fits an INT, and '1.005' does not fit a NUMERIC(9, 2).
+     */
+    Expression fits(Expression value) {
+        Expression converted = Calls.cast(value, to);
+        Type common = spells(to) ? Type.TEXT : spells(from) ? to.unconstrained() : from.unconstrained();
+        return common.equals(to) || (spells(to) && to.precision() == Type.UNCONSTRAINED && to.kind() != Kind.CHAR)
+                ? Calls.of(Function.NOT, Calls.of(Function.IS_NULL, converted))
+                : Calls.of(
+                        Function.COALESCE,
+                        Calls.of(Function.EQUAL, Calls.cast(converted, common), Calls.cast(value, common)),
+                        Expression.FALSE);
+    }
+
+    private static boolean spells(Type type) {
+        return type.kind().descriptor().category() == Category.STRING || type.kind() == Kind.JSON;
+    }
+}
