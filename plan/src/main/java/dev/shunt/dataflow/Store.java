@@ -53,24 +53,11 @@ public sealed interface Store {
             case Groups groups ->
                 new Groups(
                         id, groups.keyWidth, groups.partitionWidth, groups.accumulators, List.of(), Optional.empty());
-<<<<<<< HEAD
             case Index index ->
-                new Index(
-                        id,
-                        index.keyWidth,
-                        index.partitionWidth,
-                        index.mostListed,
-                        index.order,
-                        List.of(),
-                        Optional.empty(),
-                        index.widening.map(Widening::withoutOrigin));
+                index.with(id, List.of(), Optional.empty()).withWidening(index.widening.map(Widening::withoutOrigin));
             case Ranking ranking ->
                 ranking.with(id, List.of(), Optional.empty())
                         .withWidening(ranking.widening.map(Widening::withoutOrigin));
-=======
-            case Index index -> index.with(id, List.of(), Optional.empty());
-            case Ranking ranking -> ranking.with(id, List.of(), Optional.empty());
->>>>>>> 97dd9a7f (Let a table change its key, its types and NOT NULL under writers)
             case Check _ -> new Check(id, List.of(), Optional.empty());
             case Output output -> output.with(id, List.of());
         };
@@ -151,15 +138,10 @@ public sealed interface Store {
             Optional<IndexOrder> order,
             List<StoreInput> inputs,
             Optional<StoreId> forkOf,
-<<<<<<< HEAD
-            @Since(6) Optional<Widening> widening)
-            implements Derived {
-        /** One that has the columns with which it was built. */
-=======
+            @Since(6) Optional<Widening> widening,
             @Since(6) Optional<Table> becomes)
             implements Derived {
-        /** One that stays an index. */
->>>>>>> 97dd9a7f (Let a table change its key, its types and NOT NULL under writers)
+        /** One that has the columns with which it was built, and stays an index. */
         public Index(
                 StoreId id,
                 int keyWidth,
@@ -168,17 +150,9 @@ public sealed interface Store {
                 Optional<IndexOrder> order,
                 List<StoreInput> inputs,
                 Optional<StoreId> forkOf) {
-            this(id, keyWidth, partitionWidth, mostListed, order, inputs, forkOf, Optional.empty());
+            this(id, keyWidth, partitionWidth, mostListed, order, inputs, forkOf, Optional.empty(), Optional.empty());
         }
 
-<<<<<<< HEAD
-        public Index with(StoreId otherId, List<StoreInput> otherInputs, Optional<StoreId> origin) {
-            return new Index(otherId, keyWidth, partitionWidth, mostListed, order, otherInputs, origin, widening);
-        }
-
-        public Index withWidening(Optional<Widening> other) {
-            return new Index(id, keyWidth, partitionWidth, mostListed, order, inputs, forkOf, other);
-=======
         /** The table's key must be its first slots. */
         public static Index becoming(Table table, List<StoreInput> inputs) {
             int keyWidth = table.partitionWidth();
@@ -190,12 +164,17 @@ public sealed interface Store {
                     Optional.empty(),
                     inputs,
                     Optional.empty(),
+                    Optional.empty(),
                     Optional.of(table));
         }
 
         public Index with(StoreId otherId, List<StoreInput> otherInputs, Optional<StoreId> origin) {
-            return new Index(otherId, keyWidth, partitionWidth, mostListed, order, otherInputs, origin, becomes);
->>>>>>> 97dd9a7f (Let a table change its key, its types and NOT NULL under writers)
+            return new Index(
+                    otherId, keyWidth, partitionWidth, mostListed, order, otherInputs, origin, widening, becomes);
+        }
+
+        public Index withWidening(Optional<Widening> other) {
+            return new Index(id, keyWidth, partitionWidth, mostListed, order, inputs, forkOf, other, becomes);
         }
 
         /** One for a join. */
