@@ -20,6 +20,7 @@ import dev.shunt.cli.look.StatusCommand;
 import dev.shunt.cli.look.VerifyCommand;
 import dev.shunt.cli.operate.AddNodeCommand;
 import dev.shunt.cli.operate.BackupCommand;
+import dev.shunt.cli.operate.ConfirmExpiryCommand;
 import dev.shunt.cli.operate.CredentialsCommand;
 import dev.shunt.cli.operate.DownCommand;
 import dev.shunt.cli.operate.DrainCommand;
@@ -91,6 +92,7 @@ public final class Main {
                     VouchCommand.class,
                     BackupCommand.class,
                     RestoreCommand.class,
+                    ConfirmExpiryCommand.class,
                     ResetSourceCommand.class,
                     ResetSinkCommand.class),
             new Topic("More", DemoCommand.class, BenchCommand.class, CompletionCommand.class));

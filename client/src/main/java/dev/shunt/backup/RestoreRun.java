@@ -1,6 +1,7 @@
 package dev.shunt.backup;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.ExpiryApi;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Problem;
 import dev.shunt.admin.RestoreFence;
@@ -94,7 +95,9 @@ public final class RestoreRun {
         }
         checkKindsOfUsers();
         // Sources come last, and once they run the backup's rows would undo their changes.
-        if (status.sources().isEmpty()) {
+        // So do the frontiers of expiry, behind which some of those may lie.
+        if (status.sources().isEmpty()
+                && status.expiry().filter(ExpiryApi.Report::paused).isEmpty()) {
             loadUnder(tablesOnly(), status, jobsPerNode);
             commentary.accept("Filling the views.");
             try {

@@ -2,6 +2,7 @@ package dev.shunt.client;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.Declarations;
+import dev.shunt.admin.ExpiryApi;
 import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MembershipApi;
@@ -307,6 +308,10 @@ public class AdminClient implements AutoCloseable {
 
     public SourceApi.SourceChanges resetSource(String name) {
         return call(SourceApi.RESET_SOURCE, new SourceApi.ResetSource(name), PLANNING);
+    }
+
+    public ExpiryApi.Report confirmExpiry() {
+        return call(ExpiryApi.CONFIRM, Procedure.NOTHING, PLANNING);
     }
 
     public SourceApi.SourceChanges resetSink(String name) {

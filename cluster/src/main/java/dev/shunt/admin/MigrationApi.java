@@ -157,7 +157,13 @@ public interface MigrationApi {
 
         public PlanReply withSinks(List<String> sinks) {
             var all = new Notices(
-                    notices.undoes(), notices.keeps(), notices.waitsFor(), sinks, notices.access(), notices.costs());
+                    notices.undoes(),
+                    notices.keeps(),
+                    notices.waitsFor(),
+                    sinks,
+                    notices.access(),
+                    notices.costs(),
+                    notices.expiry());
             return new PlanReply(problem, liveVersion, tables, untouched, estimatedSeconds, estimate, all, unrehearsed);
         }
 
@@ -165,7 +171,13 @@ public interface MigrationApi {
             List<Blocker> blockers =
                     Stream.concat(notices.waitsFor().stream(), more.stream()).toList();
             var all = new Notices(
-                    notices.undoes(), notices.keeps(), blockers, notices.sinks(), notices.access(), notices.costs());
+                    notices.undoes(),
+                    notices.keeps(),
+                    blockers,
+                    notices.sinks(),
+                    notices.access(),
+                    notices.costs(),
+                    notices.expiry());
             return new PlanReply(problem, liveVersion, tables, untouched, estimatedSeconds, estimate, all, unrehearsed);
         }
 

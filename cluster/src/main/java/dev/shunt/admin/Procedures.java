@@ -16,6 +16,7 @@ public final class Procedures {
                     RecoveryApi.class,
                     UserApi.class,
                     SourceApi.class,
+                    ExpiryApi.class,
                     InspectionApi.class,
                     Backup.class,
                     FileBackup.class)

@@ -17,11 +17,17 @@ public interface SourceHost {
     /** Starts the sources that are not running. Does not block. */
     void review();
 
-    /** Logs this time each second, for as long as some view uses it. Does not block. */
+    /** Logs this time each second, for as long as some view uses it, and expires rows by it. Does not block. */
     void keepTime(Supplier<Optional<ClusterTime>> time);
 
     /** The time in views, or what it is about to be, if some view uses it. Does not block. */
     Optional<Instant> latestTick();
+
+    /** Present if some table has a retention. Does not block. */
+    Optional<ExpiryApi.Report> expiry();
+
+    /** As {@link ExpiryApi#CONFIRM}. Blocks until the log has the change. */
+    ExpiryApi.Report confirmExpiry();
 
     /** Does not block, or wait for them to end: whoever runs them next fences them. */
     void stop();

@@ -67,7 +67,8 @@ public interface StatusApi {
             Optional<String> awaiting,
             Optional<String> largeTransaction,
             @JsonSetter(nulls = Nulls.AS_EMPTY) List<FailingViews> failing,
-            @Since(6) Optional<Writes> writes) {
+            @Since(6) Optional<Writes> writes,
+            @Since(6) Optional<ExpiryApi.Report> expiry) {
         /** Of the running and queued {@code migrations}, the first that is at work, or else the first. */
         @JsonProperty(access = JsonProperty.Access.READ_ONLY)
         public Optional<MigrationReport> migration() {

@@ -104,6 +104,7 @@ public final class Gateway implements Database, Worker.Readers {
                 writes,
                 scratch,
                 () -> latestSnapshot(CommitPoint.START, true),
+                this::recentCatalog,
                 maxWriteBytes);
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
         backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);

@@ -51,6 +51,7 @@ final class Loads {
     /** May give a point in the middle of a large load. */
     private final Supplier<Snapshot> flushed;
 
+    private final Supplier<Catalog> catalog;
     private final long mostSliceBytes;
     private final Set<Long> open = ConcurrentHashMap.newKeySet();
 
@@ -61,7 +62,9 @@ final class Loads {
             WriteSender writes,
             Scratch scratch,
             Supplier<Snapshot> flushed,
+            Supplier<Catalog> catalog,
             long maxWriteBytes) {
+        this.catalog = catalog;
         this.flushed = flushed;
         this.coordinator = coordinator;
         this.scratch = scratch;
@@ -133,6 +136,8 @@ final class Loads {
 
         private final Deletions.Builder deletions = new Deletions.Builder();
 
+        private final OldestRows oldest =
+                new OldestRows(() -> catalog.get().tables().values());
         private long chargedBytes;
 
         OpenLoad(Upload upload, LongConsumer memory, boolean reserved) {
@@ -152,6 +157,7 @@ final class Loads {
             }
             upload.add(change);
             deletions.add(change);
+            oldest.add(change);
             if (upload.isSliceFull()) {
                 await(sending);
                 sending = upload.sendSlice();
@@ -189,7 +195,7 @@ final class Loads {
             return (watch.isPresent()
                             ? watch.get().validate(upload.number(), upload.rowsToTell())
                             : Optional.of(listedReads.build()))
-                    .map(reads -> writes.send(write, reads, deleted, Optional.of(manifest), reserved))
+                    .map(reads -> writes.send(write, reads, deleted, oldest, Optional.of(manifest), reserved))
                     .orElseGet(Outcome.Conflict::new);
         }
 

@@ -1,5 +1,7 @@
 package dev.shunt.gateway;
 
+import dev.shunt.algebra.Expiry;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.Write;
@@ -58,7 +60,8 @@ final class WriteSender {
         write.reads().forEach(reads::add);
         var deletions = new Deletions.Builder();
         write.changes().forEach(deletions::add);
-        return send(write, reads.build(), deletions.build(write.counts()), Optional.empty(), false);
+        return send(
+                write, reads.build(), deletions.build(write.counts()), OldestRows.in(write), Optional.empty(), false);
     }
 
     /** A name for a transaction's locks, which no commit has. */
@@ -70,8 +73,17 @@ final class WriteSender {
      * @param reads stands for the write's own list of them, and {@code deletions} for its counts
      * @param reserved whether the load has reserved its place, and so is applied as a large one whatever its size
      */
-    Outcome send(Write write, KeysRead reads, Deletions deletions, Optional<LoadManifest> load, boolean reserved) {
-        Outcome outcome = decide(write, reads, deletions, load);
+    Outcome send(
+            Write write,
+            KeysRead reads,
+            Deletions deletions,
+            OldestRows oldest,
+            Optional<LoadManifest> load,
+            boolean reserved) {
+        Outcome outcome = decide(write, reads, deletions, oldest, load);
+        if (outcome instanceof Outcome.Late late) {
+            throw refusalOf(late, write);
+        }
         long rows = load.map(LoadManifest::rows).orElse(0L) + write.changes().size();
         if (outcome instanceof Outcome.Committed(CommitPoint point)
                 && (reserved
@@ -82,11 +94,27 @@ final class WriteSender {
         return outcome;
     }
 
-    private Outcome decide(Write write, KeysRead reads, Deletions deletions, Optional<LoadManifest> load) {
+    private static SqlException refusalOf(Outcome.Late late, Write write) {
+        TableDefinition table = write.tables().stream()
+                .map(Catalog.Writable::definition)
+                .filter(definition -> definition.name().equals(late.table()))
+                .findFirst()
+                .orElseThrow();
+        return new SqlException(SqlState.CHECK_VIOLATION, Expiry.lateRowIn(table, late.position(), late.frontier()));
+    }
+
+    private Outcome decide(
+            Write write, KeysRead reads, Deletions deletions, OldestRows oldest, Optional<LoadManifest> load) {
+        if (!oldest.fits(write.tables())) {
+            return new Outcome.StaleCatalog();
+        }
         long[] tables = write.tables().stream()
                 .mapToLong(table -> fingerprints.computeIfAbsent(table, WritePart::fingerprint))
                 .toArray();
-        return deliver(write, new WritePart.Conditions(tables, reads, write.sourceOffset(), load, deletions));
+        return deliver(
+                write,
+                new WritePart.Conditions(
+                        tables, reads, write.sourceOffset(), load, deletions, oldest.of(write.tables())));
     }
 
     /** Costly rows make a load large though it has few, and it may then take over ten seconds to show. */

@@ -46,7 +46,8 @@ public final class FilledColumns {
                 slots.add(place++, then.slots().get(column));
             }
         }
-        var definition = new TableDefinition(table, columns, old.hasRowId() ? List.of(place) : old.primaryKey());
+        var definition =
+                new TableDefinition(table, columns, old.hasRowId() ? List.of(place) : old.primaryKey(), old.expiry());
         return Optional.of(new Catalog.Writable(definition, then.store(), slots, now.conversions()));
     }
 

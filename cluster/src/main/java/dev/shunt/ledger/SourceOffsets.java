@@ -33,6 +33,11 @@ final class SourceOffsets {
                 == (history == null ? 0 : history.lastEntry().getValue().version()) + 1;
     }
 
+    /** Empty text if there is none of that name. */
+    String latestText(String name) {
+        return moves.containsKey(name) ? moves.get(name).lastEntry().getValue().text() : "";
+    }
+
     /** A move without rows has the point of the write before it. It is as true of that point, so it replaces the last. */
     void move(CommitPoint point, SourceOffset sourceOffset) {
         moves.computeIfAbsent(sourceOffset.name(), _ -> new TreeMap<>()).put(point, sourceOffset);

@@ -57,6 +57,7 @@ final class Transactions {
     private final OpenLoads loads;
     private final Map<WritePart.Id, Staged> staged = new LinkedHashMap<>();
     private final SourceOffsets sourceOffsets;
+    private final ExpiryFence expiry = new ExpiryFence();
     private Optional<LargeLoad> largeLoad;
     private int featureLevel;
 
@@ -336,6 +337,10 @@ final class Transactions {
             List<ChangeBlock> blocks, WritePart.Conditions conditions, Set<Long> liveTables, long largeRows) {
         if (!Arrays.stream(conditions.tables()).allMatch(liveTables::contains)) {
             return new Outcome.StaleCatalog();
+        }
+        Optional<Outcome> late = conditions.oldest().flatMap(rows -> expiry.refusalOf(rows, sourceOffsets));
+        if (late.isPresent()) {
+            return late.get();
         }
         Optional<LoadManifest> reserving =
                 conditions.load().filter(load -> reservingLoad().equals(Optional.of(load.load())));

@@ -5,6 +5,8 @@ import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Partitioner;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.Since;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -26,13 +28,24 @@ public record WritePart(
     /**
      * @param tables a {@link #fingerprint} of each table definition that the rows were checked against
      * @param load the rows, if they are in files and not in the pieces
+     * @param oldest for each table with a retention that gets rows
      */
     public record Conditions(
             long[] tables,
             KeysRead reads,
             Optional<SourceOffset> sourceOffset,
             Optional<LoadManifest> load,
-            Deletions deletions) {
+            Deletions deletions,
+            @Since(6) Optional<List<Oldest>> oldest) {
+        public Conditions(
+                long[] tables,
+                KeysRead reads,
+                Optional<SourceOffset> sourceOffset,
+                Optional<LoadManifest> load,
+                Deletions deletions) {
+            this(tables, reads, sourceOffset, load, deletions, Optional.empty());
+        }
+
         public Conditions(
                 long[] tables, KeysRead reads, Optional<SourceOffset> sourceOffset, Optional<LoadManifest> load) {
             this(tables, reads, sourceOffset, load, Deletions.NONE);
@@ -42,6 +55,9 @@ public record WritePart(
             this(tables, reads, Optional.empty(), Optional.empty());
         }
     }
+
+    /** The position of the earliest time among the rows that a transaction writes to a table. It must not be behind the frontier of expiry. */
+    public record Oldest(String table, int store, long position) {}
 
     /** A collision can only refuse a write that could have been let in. */
     public static long keyHash(StoreId table, byte[] key) {
@@ -69,8 +85,8 @@ public record WritePart(
                 index,
                 totalBytes,
                 changes,
-                commitIf.map(own ->
-                        new Conditions(own.tables, own.reads, own.sourceOffset, Optional.of(load), own.deletions)));
+                commitIf.map(own -> new Conditions(
+                        own.tables, own.reads, own.sourceOffset, Optional.of(load), own.deletions, own.oldest)));
     }
 
     public Optional<Deletions> deletions() {

@@ -108,7 +108,7 @@ class WriteSenderTest implements CallsOnly {
         var load = new LoadManifest(1, KeysWritten.of(ChangeBlock.EMPTY), List.of());
         var write = new Write(List.of(), List.of(), List.of(), Optional.empty());
         assertThat(new WriteSender(1, link, Duration.ZERO, Format::featureLevel)
-                        .send(write, KeysRead.NONE, Deletions.NONE, Optional.of(load), false))
+                        .send(write, KeysRead.NONE, Deletions.NONE, OldestRows.in(write), Optional.of(load), false))
                 .isEqualTo(COMMITTED);
     }
 

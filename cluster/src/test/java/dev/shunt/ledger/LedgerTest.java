@@ -2,6 +2,8 @@ package dev.shunt.ledger;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.ExpiryState;
+import dev.shunt.admin.Json;
 import dev.shunt.admin.Milestone;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
@@ -23,6 +25,7 @@ import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.Planner;
 import dev.shunt.protocol.ChangeBlock;
+import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysRead;
@@ -150,6 +153,32 @@ class LedgerTest {
         write(part(5, 0, "b", moves(new SourceOffset("feed", 2, "after b"))));
         assertThat(ledger.committed()).isEqualTo(new CommitPoint(2));
         assertThat(ledger.sourceOffsets()).containsExactly(new SourceOffset("feed", 2, "after b"));
+    }
+
+    @Test
+    void aRowBehindTheFrontierOfExpiryIsRefusedUnderItsTablesOldNameOrStoreAlsoAfterASnapshot() throws IOException {
+        var state = new ExpiryState(0, 0, false, List.of(new ExpiryState.Frontier("events", 7, 100, 0)));
+        write(part(1, 0, "a", moves(new SourceOffset(ExpiryState.NAME, 1, Json.write(state)))));
+        restart();
+
+        assertThat(write(part(2, 0, "b", oldest("renamed", 7, 99))))
+                .isEqualTo(new WriteResult.Decided(new Outcome.Late("renamed", 99, 100)));
+        assertThat(write(part(3, 0, "b", oldest("events", 8, 99))))
+                .isEqualTo(new WriteResult.Decided(new Outcome.Late("events", 99, 100)));
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(1));
+        write(part(4, 0, "b", oldest("events", 7, 100)));
+        write(part(5, 0, "b", oldest("other", 8, 0)));
+        assertThat(ledger.committed()).isEqualTo(new CommitPoint(3));
+    }
+
+    private static Optional<WritePart.Conditions> oldest(String table, int store, long position) {
+        return Optional.of(new WritePart.Conditions(
+                new long[0],
+                KeysRead.NONE,
+                Optional.empty(),
+                Optional.empty(),
+                Deletions.NONE,
+                Optional.of(List.of(new WritePart.Oldest(table, store, position)))));
     }
 
     @Test

@@ -4,6 +4,7 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.ClusterTime;
 import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.DeclarationEdit;
+import dev.shunt.admin.ExpiryApi;
 import dev.shunt.admin.FirstCopy;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceHost;
@@ -33,6 +34,16 @@ final class NoSources implements SourceHost {
     @Override
     public Optional<Instant> latestTick() {
         return Optional.empty();
+    }
+
+    @Override
+    public Optional<ExpiryApi.Report> expiry() {
+        return Optional.empty();
+    }
+
+    @Override
+    public ExpiryApi.Report confirmExpiry() {
+        throw new UnsupportedOperationException();
     }
 
     @Override

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Store;
 import dev.shunt.topology.Format;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongConsumer;
@@ -130,6 +131,10 @@ public interface Database {
 
         /** A table was redefined since the rows were checked. Nothing was committed. */
         record StaleCatalog() implements Outcome {}
+
+        /** It has a row behind its table's frontier of expiry. Nothing was committed. {@link #commit} throws CHECK_VIOLATION in its place. */
+        @Since(6)
+        record Late(String table, long position, long frontier) implements Outcome {}
 
         /** The load was abandoned, or too many of the nodes with its files have left. Nothing was committed. */
         record LoadLost() implements Outcome {}

@@ -13,6 +13,7 @@ import java.util.Optional;
  * @param sinks a sentence for each sink that it reaches
  * @param access a sentence for each user or role that gains rights. It is only ever JSON, in which older releases pass over it
  * @param costs a sentence for each view in which a write will read a whole group. It too is only ever JSON
+ * @param expiry a sentence for each table that is to lose rows by its retention, or whose new views lack those that it has lost
  */
 public record Notices(
         List<String> undoes,
@@ -20,7 +21,8 @@ public record Notices(
         List<Blocker> waitsFor,
         List<String> sinks,
         @Since(5) Optional<List<String>> access,
-        @Since(6) Optional<List<String>> costs) {
+        @Since(6) Optional<List<String>> costs,
+        @Since(6) Optional<List<String>> expiry) {
     public static final Notices NONE = new Notices(List.of(), List.of(), List.of());
 
     public Notices {
@@ -29,15 +31,27 @@ public record Notices(
     }
 
     public Notices(List<String> undoes, List<String> keeps, List<Blocker> waitsFor) {
-        this(undoes, keeps, waitsFor, List.of(), Optional.empty(), Optional.empty());
+        this(undoes, keeps, waitsFor, List.of(), Optional.empty(), Optional.empty(), Optional.empty());
     }
 
     public Notices withAccess(List<String> gains) {
-        return new Notices(undoes, keeps, waitsFor, sinks, Optional.of(gains).filter(some -> !some.isEmpty()), costs);
+        return new Notices(
+                undoes, keeps, waitsFor, sinks, Optional.of(gains).filter(some -> !some.isEmpty()), costs, expiry);
     }
 
     public Notices withCosts(List<String> sentences) {
         return new Notices(
-                undoes, keeps, waitsFor, sinks, access, Optional.of(sentences).filter(some -> !some.isEmpty()));
+                undoes, keeps, waitsFor, sinks, access, Optional.of(sentences).filter(some -> !some.isEmpty()), expiry);
+    }
+
+    public Notices withExpiry(List<String> sentences) {
+        return new Notices(
+                undoes,
+                keeps,
+                waitsFor,
+                sinks,
+                access,
+                costs,
+                Optional.of(sentences).filter(some -> !some.isEmpty()));
     }
 }

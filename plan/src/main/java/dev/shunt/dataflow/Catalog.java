@@ -36,6 +36,11 @@ public record Catalog(Map<String, Writable> tables, Map<String, Readable> relati
             this(definition, store, slots, List.of());
         }
 
+        /** The slot in which a written row has the time that it expires by. */
+        public Optional<Integer> slotOfExpiry() {
+            return definition.expiry().map(expiry -> slots.get(expiry.column()));
+        }
+
         /** The slot that a column began in tells it apart for good, whatever becomes of its name and type. */
         public Map<Integer, String> namesByFirstSlot() {
             var names = new TreeMap<Integer, String>();

@@ -1,5 +1,9 @@
 package dev.shunt.dataflow;
 
+import dev.shunt.value.ByteReader;
+import dev.shunt.value.RowCodec;
+import java.util.Objects;
+
 /**
  * A write to a base table.
  *
@@ -13,6 +17,16 @@ public record RowChange(StoreId table, byte[] key, byte[] row) {
 
     public boolean deletes() {
         return row.length == 0;
+    }
+
+    /** Not for a deletion. */
+    public Object valueIn(int slot) {
+        var values = new ByteReader(row);
+        Objects.checkIndex(slot, values.readVarInt());
+        for (int skipped = 0; skipped < slot; skipped++) {
+            RowCodec.skip(values);
+        }
+        return RowCodec.read(values);
     }
 
     public int shard(int shardCount) {

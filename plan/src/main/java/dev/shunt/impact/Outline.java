@@ -125,6 +125,11 @@ public final class Outline {
                     name, name.equals(ClockTables.LATEST), "", ClockTables.VIEW.sql(), inputs, columns, rowsFrom);
         }
         WrittenDefinition text = written.get(name);
+        if (text == null) {
+            // A table's retention has brought this index.
+            WrittenDefinition table = written.get(inputs.getFirst());
+            return new Lineage.Relation(name, true, table.path(), table.sql(), inputs, columns, rowsFrom);
+        }
         return new Lineage.Relation(name, text.isView(), text.path(), text.sql(), inputs, columns, rowsFrom);
     }
 }

@@ -3,6 +3,7 @@ package dev.shunt.sources;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.FilledColumns;
 import dev.shunt.ledger.Journal;
+import dev.shunt.planner.GraphVersion;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
@@ -18,11 +19,13 @@ import java.util.function.ToDoubleFunction;
 public record RunningChanges(
         Supplier<List<Catalog.Writable>> widenedTables,
         BooleanSupplier isSwapping,
-        ToDoubleFunction<String> shareByTable) {
+        ToDoubleFunction<String> shareByTable,
+        Supplier<GraphVersion> live) {
     public static RunningChanges in(Supplier<Journal> journal) {
         return new RunningChanges(
                 () -> journal.get().widenedTables(),
                 () -> journal.get().swapping().isPresent(),
-                table -> FilledColumns.shareFor(table, journal.get()));
+                table -> FilledColumns.shareFor(table, journal.get()),
+                () -> journal.get().live());
     }
 }

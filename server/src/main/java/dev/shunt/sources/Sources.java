@@ -4,6 +4,8 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.ClusterTime;
 import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.DeclarationEdit;
+import dev.shunt.admin.ExpiryApi;
+import dev.shunt.admin.ExpiryState;
 import dev.shunt.admin.FirstCopy;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceApi.CheckSources;
@@ -22,6 +24,9 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.estimate.OriginSpeed;
+import dev.shunt.expiry.ExpiryLog;
+import dev.shunt.expiry.ExpiryService;
+import dev.shunt.planner.GraphVersion;
 import dev.shunt.sources.connector.ConnectorCheck;
 import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.kafka.TopicSample;
@@ -41,13 +46,14 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
 
-/** Keeps a {@link Runner} going for each source in the log, and the clock. Changes which sources there are. */
+/** Keeps a {@link Runner} going for each source in the log, and the clock, and expiry. Changes which sources there are. */
 public final class Sources implements SourceHost {
     private final Database database;
     private final Register register;
@@ -56,6 +62,7 @@ public final class Sources implements SourceHost {
 
     private final Supplier<Catalog> withClock;
     private final RunningChanges changes;
+    private final ExpiryService expiry;
     private volatile Optional<Ticker> ticker = Optional.empty();
 
     /** For a database whose new versions can be read at once. */
@@ -64,7 +71,11 @@ public final class Sources implements SourceHost {
             Supplier<List<SourceOffset>> sourceOffsets,
             Supplier<Catalog> withClock,
             Supplier<List<Catalog.Writable>> widened) {
-        this(database, sourceOffsets, withClock, new RunningChanges(widened, () -> false, _ -> 1));
+        this(
+                database,
+                sourceOffsets,
+                withClock,
+                new RunningChanges(widened, () -> false, _ -> 1, () -> GraphVersion.EMPTY));
     }
 
     /** All but the first are those of this node's ledger. */
@@ -82,11 +93,17 @@ public final class Sources implements SourceHost {
                 name -> Optional.ofNullable(runners.get(name))
                         .filter(Runner::isStopped)
                         .isPresent());
+        expiry = new ExpiryService(
+                database,
+                new ExpiryLog(sourceOffsets),
+                register.holds(),
+                changes.live(),
+                table -> ExpiringTables.objectionTo(table, register.declared()));
     }
 
     /** For every node, whether it coordinates or not. Interrupting the thread ends it. */
     public Thread standBy() {
-        return Standby.start(register);
+        return Standby.start(register, expiry);
     }
 
     @Override
@@ -103,17 +120,29 @@ public final class Sources implements SourceHost {
     public void stop() {
         runners.values().forEach(Runner::stop);
         runners.clear();
+        expiry.stop();
         stopTicking();
     }
 
     @Override
     public synchronized void keepTime(Supplier<Optional<ClusterTime>> time) {
+        expiry.start(time);
         Optional<Catalog.Writable> table =
                 Optional.ofNullable(withClock.get().tables().get(ClockTables.TICKS));
         if (!table.equals(ticker.map(Ticker::table))) {
             stopTicking();
             ticker = table.map(ticks -> new Ticker(database, ticks, time));
         }
+    }
+
+    @Override
+    public Optional<ExpiryApi.Report> expiry() {
+        return expiry.report();
+    }
+
+    @Override
+    public ExpiryApi.Report confirmExpiry() {
+        return expiry.confirm();
     }
 
     private synchronized void stopTicking() {
@@ -229,6 +258,10 @@ public final class Sources implements SourceHost {
                 .map(wanted -> declare(new DeclareSources(wanted, true)))
                 .orElseGet(() -> new SourceChanges(List.of()));
         Map<String, SourceSpec> live = register.declared();
+        request.sources()
+                .orElse(live)
+                .forEach((name, spec) -> ExpiringTables.refusalOf(spec, name, withClock.get(), request.definitions())
+                        .ifPresent(why -> refuse(name, why)));
         var checks = new OriginChecks(withClock.get(), request.definitions());
         request.sources()
                 .orElse(live)
@@ -249,6 +282,9 @@ public final class Sources implements SourceHost {
 
     @Override
     public SourceChanges declare(DeclareSources request) {
+        if (request.sources().containsKey(ExpiryState.NAME)) {
+            refuse(ExpiryState.NAME, "that name is reserved");
+        }
         var names = new TreeSet<>(register.names());
         names.addAll(request.sources().keySet());
         // One that is refused must leave all the others as they were, and a dry run must refuse it too.
@@ -328,7 +364,11 @@ public final class Sources implements SourceHost {
         }
         tables.forEach((former, table) -> numbers.put(former, table.store().id().number()));
         var changes = new ArrayList<String>();
-        request.sources().forEach((name, text) -> {
+        var sources = new TreeMap<>(request.sources());
+        // This comes first, as a source may at once bring rows that are behind a frontier.
+        expiry.restore(Objects.requireNonNullElse(sources.remove(ExpiryState.NAME), ""));
+        expiry.report().flatMap(ExpiryApi.Report::advice).ifPresent(changes::add);
+        sources.forEach((name, text) -> {
             SourceRecord saved = Json.read(text, SourceRecord.class).restoredInto(tables);
             SourceRecord restored = switch (saved.spec().kind()) {
                 case POSTGRES -> KeptSlots.restore(name, saved, numbers, request.slots());

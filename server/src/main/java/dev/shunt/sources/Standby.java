@@ -1,5 +1,6 @@
 package dev.shunt.sources;
 
+import dev.shunt.expiry.ExpiryService;
 import dev.shunt.sources.kafka.KafkaReader;
 import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.SourceRecord;
@@ -27,12 +28,13 @@ final class Standby {
     }
 
     /** Interrupting the thread ends it. */
-    static Thread start(Register register) {
-        return Thread.ofPlatform().name("standby").daemon().start(new Standby(register)::run);
+    static Thread start(Register register, ExpiryService expiry) {
+        return Thread.ofPlatform().name("standby").daemon().start(() -> new Standby(register).run(expiry));
     }
 
-    private void run() {
+    private void run(ExpiryService expiry) {
         while (!Thread.currentThread().isInterrupted()) {
+            expiry.watch();
             register.names().stream().filter(seen::add).forEach(this::warmUp);
             LockSupport.parkNanos(POLL.toNanos());
         }

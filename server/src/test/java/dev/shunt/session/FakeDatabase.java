@@ -2,9 +2,11 @@ package dev.shunt.session;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.UserApi;
+import dev.shunt.algebra.Expiry;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.database.Changelog;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Counts;
@@ -128,6 +130,20 @@ public final class FakeDatabase implements Database {
             tables.put(table.name(), new Catalog.Writable(table, store, slots));
             relations.put(table.name(), readable);
             relations.put(table.name() + "_view", readable);
+        }
+        for (TableDefinition table : graph.tables()) {
+            Catalog.Readable all = relations.get(table.name());
+            Expiry.indexOf(table)
+                    .ifPresent(name -> relations.put(
+                            name,
+                            new Catalog.Readable(
+                                    all.fields(),
+                                    all.flows(),
+                                    List.of(),
+                                    graph.views().stream()
+                                            .filter(view -> view.name().equals(name))
+                                            .findAny()
+                                            .flatMap(ViewDefinition::index))));
         }
         catalog = new Catalog(tables, relations, Grants.of(graph.grants()));
     }

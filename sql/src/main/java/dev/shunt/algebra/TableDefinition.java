@@ -1,14 +1,29 @@
 package dev.shunt.algebra;
 
 import dev.shunt.expression.Expression;
+import dev.shunt.value.Since;
 import dev.shunt.value.Type;
 import java.util.List;
+import java.util.Optional;
 
 /** A base table. {@code primaryKey} holds positions in {@code columns}. */
-public record TableDefinition(String name, List<ColumnDefinition> columns, List<Integer> primaryKey) {
+public record TableDefinition(
+        String name,
+        List<ColumnDefinition> columns,
+        List<Integer> primaryKey,
+        @Since(6) Optional<Expiry> expiry) {
     /** The last column and the key of a table that was declared without one. {@code *} leaves it out, and writes fill it in. */
     public static final ColumnDefinition ROW_ID = new ColumnDefinition(
             "shunt_row_id", Type.of(Type.Kind.UUID), true, new Expression.Constant(null, Type.of(Type.Kind.UUID)));
+
+    /** One that keeps its rows for good. */
+    public TableDefinition(String name, List<ColumnDefinition> columns, List<Integer> primaryKey) {
+        this(name, columns, primaryKey, Optional.empty());
+    }
+
+    public TableDefinition with(Expiry other) {
+        return new TableDefinition(name, columns, primaryKey, Optional.of(other));
+    }
 
     /** Without DEFAULT, {@code defaultValue} is a NULL of the column's type. */
     public record ColumnDefinition(String name, Type type, boolean notNull, Expression.Constant defaultValue) {}

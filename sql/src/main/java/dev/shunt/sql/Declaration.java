@@ -16,6 +16,8 @@ record Declaration(SourceFile file, Definition definition) {
         return switch (definition) {
             case Definition.View view -> view.inputs();
             case Definition.Index index -> List.of(index.relation().name());
+            case Definition.Table table ->
+                table.rollup().map(Definition.Rollup::from).stream().toList();
             case Definition.Granting granting -> granting.relations();
             case Definition _ -> List.of();
         };

@@ -93,8 +93,12 @@ final class DefinitionBinder {
         if (key.isEmpty()) {
             columns.add(TableDefinition.ROW_ID);
         }
-        return new TableDefinition(
+        var bound = new TableDefinition(
                 table.name().text(), List.copyOf(columns), key.isEmpty() ? List.of(columns.size() - 1) : key);
+        return table.retention()
+                .map(retention -> ExpiryBinder.withRetention(
+                        bound, retention, environment.binding().typing().zone()))
+                .orElse(bound);
     }
 
     private static List<Integer> primaryKey(Definition.Table table) {

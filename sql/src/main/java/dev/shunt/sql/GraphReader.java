@@ -22,6 +22,7 @@ import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -78,7 +79,7 @@ public final class GraphReader {
         List<Declaration> declarations = DependencyOrder.of(parse(files, errors), errors::add);
         Zone zone = zoneOf(declarations, errors);
         var schema = new GrowingSchema();
-        var tables = new ArrayList<TableDefinition>();
+        var tables = new LinkedHashMap<String, TableDefinition>();
         var views = new ArrayList<ViewDefinition>();
         var renamings = new ArrayList<Renaming>();
         var grants = new ArrayList<Grant>();
@@ -88,8 +89,19 @@ public final class GraphReader {
                 case Definition.Table table ->
                     errors.attempt(declaration, () -> new DefinitionBinder(schema, zone).table(table, meter))
                             .ifPresent(bound -> {
-                                tables.add(bound);
+                                tables.put(bound.name(), bound);
                                 schema.add(bound);
+                                table.rollup()
+                                        .filter(rollup -> schema.fields(
+                                                        rollup.from().text())
+                                                .isPresent())
+                                        .flatMap(rollup -> errors.attempt(
+                                                declaration,
+                                                () -> ExpiryBinder.withRollup(rollup, bound, schema, zone)))
+                                        .ifPresent(expiring -> {
+                                            tables.put(expiring.name(), expiring);
+                                            schema.add(expiring);
+                                        });
                                 renamings.addAll(RenamingComments.of(table));
                             });
                 case Definition.View view -> {
@@ -119,14 +131,37 @@ public final class GraphReader {
                 case Definition.TimeZone _, Definition.Faulty _ -> {}
             }
         }
+        views.addAll(0, indexesOfExpiry(declarations, schema, zone, errors));
         if (errors.mistakes().isEmpty()) {
             boundViews = stillBound;
         }
         if (views.stream().anyMatch(view -> ClockTables.isNeededBy(view.query()))) {
-            tables.add(ClockTables.ticksFrom(new Expression.Constant(null, Type.TIMESTAMPTZ)));
+            tables.put(ClockTables.TICKS, ClockTables.ticksFrom(new Expression.Constant(null, Type.TIMESTAMPTZ)));
             views.addFirst(ClockTables.VIEW);
         }
-        return new Graph(List.copyOf(tables), List.copyOf(views), List.copyOf(renamings), List.copyOf(grants));
+        return new Graph(List.copyOf(tables.values()), List.copyOf(views), List.copyOf(renamings), List.copyOf(grants));
+    }
+
+    private static List<ViewDefinition> indexesOfExpiry(
+            List<Declaration> declarations, Schema schema, Zone zone, GraphErrors errors) {
+        var indexes = new LinkedHashMap<String, ViewDefinition>();
+        for (Declaration declaration : declarations) {
+            schema.table(declaration.name())
+                    .flatMap(table -> ExpiryBinder.indexOf(table, schema, zone))
+                    .ifPresent(index -> indexes.put(index.name(), index));
+        }
+        for (Declaration declaration : declarations) {
+            if (indexes.containsKey(declaration.name())) {
+                errors.add(
+                        declaration,
+                        new SourceError(
+                                declaration.definition().name().offset(),
+                                SqlState.DUPLICATE_TABLE,
+                                "\"%s\" is the name of the index by which a table's rows expire"
+                                        .formatted(declaration.name())));
+            }
+        }
+        return List.copyOf(indexes.values());
     }
 
     /** Binding stops at a view's first error, and cannot begin if an input has one. Unknown functions are reported even so. */

@@ -14,6 +14,7 @@ import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.WholeGroupReads;
+import dev.shunt.planner.tables.PeriodChanges;
 import dev.shunt.rehearsal.FallbackPlanner;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.value.SqlException;
@@ -69,7 +70,8 @@ final class OfflinePlanner {
                                     .withAccess(new AccessGains(
                                                     live.catalog(), plan.next().catalog())
                                             .inWords())
-                                    .withCosts(WholeGroupReads.inWords(plan)),
+                                    .withCosts(WholeGroupReads.inWords(plan))
+                                    .withExpiry(PeriodChanges.inWords(live, plan.next())),
                             List.of()),
                     Optional.of(GraphComparison.of(live, plan)),
                     Optional.empty());

@@ -28,7 +28,9 @@ final class PlanFlags {
     // Lets a change drop base data; there is no gain to measure. Off, as a slip in a folder would then lose rows for
     // good. Turn it on for one apply, when you mean to lose what its plan lists. See
     // journal/bugs/queued-plan-drops-unseen-data.md and docs/changes.md.
-    @Option(names = "--allow-data-loss", description = "Base tables and their columns may be dropped.")
+    @Option(
+            names = "--allow-data-loss",
+            description = "Base tables and their columns may be dropped, and a retention added or shortened.")
     private boolean allowDataLoss;
 
     // Lets a change drop most views; there is no gain to measure. Off, as a folder with only the tables once dropped

@@ -91,6 +91,7 @@ final class PlanDigest {
         lines.addAll(notices.sinks());
         notices.access().orElse(List.of()).forEach(sentence -> lines.add("Access: " + sentence));
         notices.costs().orElse(List.of()).forEach(sentence -> lines.add("Warning: " + sentence));
+        notices.expiry().orElse(List.of()).forEach(sentence -> lines.add("Warning: " + sentence));
         notices.undoes().forEach(sentence -> lines.add("Warning: " + sentence));
         notices.waitsFor().forEach(blocker -> lines.add("It would wait for " + blocker.inWords() + "."));
         return lines;

@@ -1,5 +1,6 @@
 package dev.shunt.cli.show;
 
+import dev.shunt.admin.ExpiryApi;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
@@ -181,6 +182,13 @@ public final class Reports {
             text.add("").add("source            kind      state           changes  rejected           lag  detail");
             status.sources().forEach(source -> text.add(source(source)));
         }
+        status.expiry().ifPresent(expiry -> {
+            text.add("")
+                    .add(
+                            "table             retention     frontier                             expired       lag  detail");
+            expiry.tables().forEach(table -> text.add(expiry(table)));
+            expiry.advice().ifPresent(text::add);
+        });
         if (!status.sinks().isEmpty()) {
             text.add("").add("sink              view              state           records       lag  detail");
             status.sinks()
@@ -211,6 +219,19 @@ public final class Reports {
             return "";
         }
         return node.up() ? node.slow().map(_ -> "slow").orElse("up") : "down";
+    }
+
+    private static String expiry(ExpiryApi.TableReport table) {
+        return String.format(
+                        Locale.ROOT,
+                        "%-16s  %-12s  %-29s  %,13d  %6.1f s  %s",
+                        table.table(),
+                        table.period(),
+                        table.frontier().orElse("none yet"),
+                        table.expiredRows(),
+                        table.lagSeconds(),
+                        table.obstacle().orElse(""))
+                .stripTrailing();
     }
 
     private static String source(SourceStatus source) {

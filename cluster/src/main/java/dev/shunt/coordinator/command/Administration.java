@@ -2,6 +2,7 @@ package dev.shunt.coordinator.command;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.DeclarationEdit;
+import dev.shunt.admin.ExpiryApi;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MembershipApi;
 import dev.shunt.admin.MigrationApi;
@@ -201,6 +202,7 @@ public final class Administration {
                 SourceApi.CHECK_FOLLOWED_TABLES,
                 request -> term.sources().check(new SourceApi.CheckSources(Optional.empty(), request.definitions())));
         serveInBackground(SourceApi.RESET_SOURCE, request -> term.sources().reset(request.name()));
+        serveInBackground(ExpiryApi.CONFIRM, _ -> term.sources().confirmExpiry());
         serveInBackground(Backup.KEEP_SLOTS, request -> term.sources().keepSlots(request));
         serveInBackground(Backup.RESTORE_SOURCES, request -> term.sources().restore(request));
     }

@@ -132,7 +132,8 @@ final class StatusReporter {
                                 FailingRows.in(term.ledger().latest(), catalog).stream(),
                                 term.sources().failingByTime(catalog).stream())
                         .toList(),
-                Optional.of(writes.get()).filter(_ -> term.shape().featureLevel() >= 6));
+                Optional.of(writes.get()).filter(_ -> term.shape().featureLevel() >= 6),
+                term.sources().expiry());
     }
 
     private Stream<StatusApi.StaleViews> outdated(Catalog catalog) {

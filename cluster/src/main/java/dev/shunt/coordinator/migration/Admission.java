@@ -10,6 +10,7 @@ import dev.shunt.ledger.Journal;
 import dev.shunt.merge.AccessGains;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.WholeGroupReads;
+import dev.shunt.planner.tables.PeriodChanges;
 import java.util.List;
 import java.util.Optional;
 
@@ -58,7 +59,8 @@ sealed interface Admission {
                         .withAccess(new AccessGains(
                                         live.catalog(), planned.plan().next().catalog())
                                 .inWords())
-                        .withCosts(WholeGroupReads.inWords(planned.plan())),
+                        .withCosts(WholeGroupReads.inWords(planned.plan()))
+                        .withExpiry(PeriodChanges.inWords(live, planned.plan().next())),
                 planned.unrehearsed());
     }
 

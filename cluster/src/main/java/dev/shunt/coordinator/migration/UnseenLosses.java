@@ -5,6 +5,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.tables.PeriodChanges;
 import dev.shunt.sql.text.GraphText;
 import java.util.List;
 import java.util.Map;
@@ -37,7 +38,7 @@ final class UnseenLosses {
     private static boolean losesData(Catalog.Writable table, GraphVersion next) {
         return next.catalog()
                 .counterpartOf(table)
-                .filter(later -> keepsAll(table, later))
+                .filter(later -> keepsAll(table, later) && PeriodChanges.lossBetween(table, later).isEmpty())
                 .isEmpty();
     }
 

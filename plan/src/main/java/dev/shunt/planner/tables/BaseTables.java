@@ -209,6 +209,8 @@ public final class BaseTables {
         Writable after = slots.table();
         boolean converts = !after.conversions().equals(before.conversions());
         var reasons = new ArrayList<>(renamed);
+        PeriodChanges.permit(before, after, allowDataLoss);
+        PeriodChanges.reason(before, after).ifPresent(reasons::add);
         Refit refit = Refit.inPlace(catalog, before, after);
         if (refit.testsRows()) {
             reasons.add(
@@ -232,6 +234,7 @@ public final class BaseTables {
 
     private Writable copy(Writable before, TableDefinition table) {
         Writable after = inNewStore(table, keyFirst(table));
+        PeriodChanges.permit(before, after, allowDataLoss);
         String key = table.hasRowId()
                 ? "without a key"
                 : table.primaryKey().stream()

@@ -517,6 +517,7 @@ public final class Transaction {
                     Optional.of(new SqlException(
                             SqlState.SERIALIZATION_FAILURE, "could not serialize access due to concurrent update"));
                 case Database.Outcome.StaleCatalog _ -> Optional.of(new RedefinedException());
+                case Database.Outcome.Late late -> throw new IllegalStateException("The gateway has passed on " + late);
                 case Database.Outcome.LoadLost _ ->
                     Optional.of(new SqlException(
                             SqlState.SERIALIZATION_FAILURE,

@@ -1,5 +1,6 @@
 package dev.shunt.sources.sink;
 
+import dev.shunt.admin.ExpiryState;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.database.CommitPoint;
@@ -7,6 +8,8 @@ import dev.shunt.database.Database;
 import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Write;
+import dev.shunt.expiry.ExpiryLog;
+import dev.shunt.expiry.FrontierHolds;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.time.Duration;
@@ -46,6 +49,7 @@ public final class Register {
 
     private final Map<String, Reservation> reservations = new ConcurrentHashMap<>();
 
+    private final FrontierHolds holds;
     private final Database database;
     private final Supplier<List<SourceOffset>> sourceOffsets;
     /** Fair, or a command would seldom get in between a busy reader's commits. */
@@ -57,12 +61,19 @@ public final class Register {
     public Register(Database database, Supplier<List<SourceOffset>> sourceOffsets) {
         this.database = database;
         this.sourceOffsets = sourceOffsets;
+        holds = new FrontierHolds(new ExpiryLog(sourceOffsets));
+    }
+
+    /** Those of all its sources. */
+    public FrontierHolds holds() {
+        return holds;
     }
 
     public List<String> names() {
         return sourceOffsets.get().stream()
                 .filter(sourceOffset -> !sourceOffset.text().isEmpty())
                 .map(SourceOffset::name)
+                .filter(name -> !name.equals(ExpiryState.NAME))
                 .toList();
     }
 

@@ -47,6 +47,7 @@ public final class Sink implements AutoCloseable {
     private final Map<Target, InheritedRows> inherited = new HashMap<>();
     private final Set<Target> takenOver = new HashSet<>();
     private final Optional<Rejects> rejects;
+    private final LateRows late;
     private final LagClock clock;
     /** As {@link #clock}, but for the database behind a connector. */
     private final LagClock originClock;
@@ -88,6 +89,7 @@ public final class Sink implements AutoCloseable {
         this.register = register;
         this.entry = entry;
         this.observer = observer;
+        late = new LateRows(register.holds());
         begin();
         clock = new LagClock(record().currentAtMillis());
         originClock = new LagClock(record().currentAtMillis());
@@ -153,6 +155,7 @@ public final class Sink implements AutoCloseable {
                     "the graph has no table %s; if it was renamed, rename it in shunt.toml and apply".formatted(name));
         }
         Catalog.Writable table = catalog.tables().get(name);
+        late.watch(table);
         return targets.computeIfAbsent(
                 name,
                 _ -> withSameNames(
@@ -230,7 +233,7 @@ public final class Sink implements AutoCloseable {
 
     /** Writes a row with its hidden columns, as a transaction, unless it has them already. A stale one stays so. */
     public void fill(RowChange before, RowChange after) {
-        if (!Arrays.equals(before.row(), after.row())) {
+        if (!Arrays.equals(before.row(), after.row()) && !late.isLate(after)) {
             batch.add(after);
             endTransaction();
         }
@@ -306,7 +309,8 @@ public final class Sink implements AutoCloseable {
     }
 
     /** @param unchanged the columns that it has taken from the row of its key */
-    public void add(RowChange change, List<Integer> unchanged) {
+    public void add(RowChange record, List<Integer> unchanged) {
+        RowChange change = late.admitted(record);
         if (!watches.isEmpty()) {
             watches.forEach(watch -> watch.note(change, unchanged));
         }
@@ -466,7 +470,9 @@ public final class Sink implements AutoCloseable {
         try {
             RowChange key = target.delete(keyRow.get());
             Optional<Object[]> old = committedRow(target, keyRow.get());
-            old.ifPresent(row -> batch.repeat(() -> batch.add(target.upsert(row))));
+            old.map(target::upsert)
+                    .filter(row -> !late.isLate(row))
+                    .ifPresent(row -> batch.repeat(() -> batch.add(row)));
             if (old.filter(isStale).isPresent()) {
                 stale = stale.with(key);
                 return false;
@@ -521,7 +527,10 @@ public final class Sink implements AutoCloseable {
                 deletesTheRest,
                 old -> forEachOldRow(target, row -> {
                     if (batch.latestLike(target.delete(row)).isEmpty()) {
-                        old.addOld(target.encode(row));
+                        // One that is about to expire must stay until then, or its totals would lack it.
+                        Optional.of(target.encode(row))
+                                .filter(kept -> !late.isLate(kept))
+                                .ifPresent(old::addOld);
                     }
                 }));
     }
@@ -693,6 +702,7 @@ public final class Sink implements AutoCloseable {
     @Override
     public void close() {
         batch.close();
+        late.release();
         inherited.values().forEach(InheritedRows::close);
         inherited.clear();
         releaseSnapshot();

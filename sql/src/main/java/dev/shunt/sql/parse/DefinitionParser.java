@@ -296,9 +296,18 @@ public final class DefinitionParser {
             }
         } while (tokens.accept(","));
         tokens.expect(")");
+        Optional<Definition.Retention> retention = RetentionParser.options(tokens);
+        Optional<Definition.Rollup> rollup = RetentionParser.rollup(tokens);
         refuseStorageOptions();
         return new Definition.Table(
-                name, formerName, List.copyOf(columns), List.copyOf(key), tokens.textSince(start), start);
+                name,
+                formerName,
+                List.copyOf(columns),
+                List.copyOf(key),
+                retention,
+                rollup,
+                tokens.textSince(start),
+                start);
     }
 
     private Definition.Column column(List<Name> key) {

@@ -1,6 +1,7 @@
 package dev.shunt.sql.syntax;
 
 import dev.shunt.algebra.Grant;
+import dev.shunt.value.Interval;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -17,8 +18,21 @@ public sealed interface Definition {
 
     /** {@code primaryKey} is empty if none was declared. */
     record Table(
-            Name name, Optional<String> formerName, List<Column> columns, List<Name> primaryKey, String sql, int offset)
+            Name name,
+            Optional<String> formerName,
+            List<Column> columns,
+            List<Name> primaryKey,
+            Optional<Retention> retention,
+            Optional<Rollup> rollup,
+            String sql,
+            int offset)
             implements Definition {}
+
+    /** {@code WITH (retention = '90 days', retention_column = at)} */
+    record Retention(Name column, Interval period) {}
+
+    /** {@code ON EXPIRY ADD SELECT ...}, whose one table is {@code from}. */
+    record Rollup(Query query, Name from, int offset) {}
 
     record Column(
             Name name, Optional<String> formerName, TypeName type, boolean notNull, Optional<Expr> defaultValue) {}

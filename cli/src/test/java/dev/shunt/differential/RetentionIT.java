@@ -1,0 +1,147 @@
+package dev.shunt.differential;
+
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static dev.shunt.testing.Eventually.eventually;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Postgres;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.sql.Connection;
+import java.sql.SQLException;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Retention as docs/retention.md tells it, on real nodes. */
+class RetentionIT {
+    private static final String EVENTS =
+            "CREATE TABLE events (id BIGINT PRIMARY KEY, at TIMESTAMPTZ, kind INT NOT NULL, note TEXT)";
+    private static final String KINDS =
+            "CREATE VIEW kinds AS SELECT kind, count(*) AS events FROM events GROUP BY kind;";
+    private static final String TOTALS = """
+            CREATE TABLE gone (kind INT PRIMARY KEY, events BIGINT NOT NULL, last BIGINT)
+              ON EXPIRY ADD SELECT kind, count(*), max(id) FROM events GROUP BY kind;
+            CREATE VIEW all_time AS SELECT sum(events) AS events FROM (SELECT events FROM kinds UNION ALL SELECT events FROM gone) parts;
+            """;
+
+    @Test
+    void aPeriodIsADefinitionAndTotalsOutliveTheirRows(@TempDir Path folder) throws Exception {
+        try (var cluster = LocalCluster.start(folder, 1);
+                Connection shunt = cluster.connect(0)) {
+            cluster.apply(EVENTS + ";" + KINDS);
+            Postgres.execute(shunt, """
+                    INSERT INTO events SELECT n, now() - (n % 10 + 0.5) * INTERVAL '1 day', n % 3 FROM generate_series(1, 30000) n;
+                    INSERT INTO events VALUES (0, NULL, 0); FLUSH""");
+
+            String fiveDays = cluster.graph(keeping("5 days")).toString();
+            assertThat(cluster.shunt("apply", fiveDays, "--yes").err())
+                    .contains("Giving events a retention would lose data");
+            assertThat(cluster.shunt("plan", fiveDays, "--allow-data-loss")
+                            .out()
+                            .replaceAll("\\s+", " "))
+                    .contains("WHERE at < now() - INTERVAL '5 days', and so will all_time, kinds");
+            cluster.apply(keeping("5 days"), "--allow-data-loss");
+            awaitValue(shunt, "SELECT count(*) FROM events", "15001");
+            assertThat(Postgres.query(shunt, "SELECT events, (SELECT max(last) FROM gone) FROM all_time"))
+                    .containsExactly(List.of("30001", "29999"));
+
+            for (String late : List.of(
+                    "INSERT INTO events VALUES (9, now() - INTERVAL '9 days', 0)",
+                    "UPDATE events SET at = now() - INTERVAL '6 days' WHERE id = 1",
+                    "INSERT INTO events SELECT -n, now() - (n / 3000) * INTERVAL '6 days', 0, repeat('x', 1000) FROM generate_series(1, 3000) n")) {
+                assertThatThrownBy(() -> Postgres.execute(shunt, late))
+                        .isInstanceOfSatisfying(
+                                SQLException.class,
+                                refusal -> assertThat(refusal.getSQLState()).isEqualTo("23514"))
+                        .hasMessageContaining("behind the retention of \"events\"");
+            }
+            assertThat(Postgres.query(shunt, "DELETE FROM events WHERE id = 9 RETURNING id"))
+                    .isEmpty();
+
+            cluster.apply(keeping("1 year"));
+            assertThatThrownBy(() ->
+                            Postgres.execute(shunt, "INSERT INTO events VALUES (9, now() - INTERVAL '9 days', 0)"))
+                    .hasMessageContaining("behind the retention");
+            assertThat(cluster.shunt("revert", "--yes").err())
+                    .contains("Shortening the retention of events would lose data");
+            for (String command : List.of(
+                    "revert --yes --allow-data-loss",
+                    "verify",
+                    "lineage events",
+                    "history",
+                    "export " + folder.resolve("dump"))) {
+                LocalCluster.Result result = cluster.shunt(command.split(" "));
+                assertThat(result.exit()).as("%s", result).isZero();
+            }
+            assertThat(cluster.shunt("status").out()).containsPattern("events +5 days .* 15,000");
+            assertThat(Postgres.query(shunt, "TABLE all_time")).containsExactly(List.of("30001"));
+        }
+    }
+
+    @Test
+    void nothingExpiresAfterARestoreUntilThatIsConfirmed(@TempDir Path folder) throws Exception {
+        String backup = folder.resolve("backup").toString();
+        String rows;
+        try (var cluster = LocalCluster.start(Files.createDirectory(folder.resolve("first")), 1);
+                Connection shunt = cluster.connect(0)) {
+            cluster.apply(keeping("5 seconds"));
+            Postgres.execute(
+                    shunt, "INSERT INTO events SELECT n, now() + n * INTERVAL '1 s', 0 FROM generate_series(-2, 20) n");
+            awaitValue(shunt, "SELECT count(*) FROM gone", "1");
+            assertThat(cluster.shunt("backup", backup).exit()).isZero();
+        }
+        try (var restored = LocalCluster.start(Files.createDirectory(folder.resolve("second")), 1)) {
+            LocalCluster.Result result = restored.shunt("restore", backup);
+            assertThat(result.exit()).as("%s", result).isZero();
+            assertThat(result.out() + result.err()).contains("confirm-expiry");
+            try (Connection shunt = restored.connect(0)) {
+                rows = Postgres.query(shunt, "SELECT count(*) FROM events")
+                        .getFirst()
+                        .getFirst();
+                assertThat(rows).isNotEqualTo("0");
+                assertThatThrownBy(() ->
+                                Postgres.execute(shunt, "INSERT INTO events VALUES (-2, now() - INTERVAL '1 hour', 0)"))
+                        .hasMessageContaining("behind the retention");
+                assertThat(restored.shunt("confirm-expiry").err())
+                        .contains("events would lose its rows with at before");
+                Thread.sleep(3_000);
+                awaitValue(shunt, "SELECT count(*) FROM events", rows);
+
+                assertThat(restored.shunt("confirm-expiry", "--yes").exit()).isZero();
+                awaitValue(shunt, "SELECT count(*) FROM events", "0");
+                awaitValue(shunt, "TABLE all_time", "23");
+            }
+        }
+    }
+
+    @Test
+    void rowsOfOneDateAndRowsWithoutAKeyExpireToo(@TempDir Path folder) throws Exception {
+        try (var cluster = LocalCluster.start(folder, 1);
+                Connection shunt = cluster.connect(0)) {
+            String graph =
+                    "CREATE TABLE days (day DATE, name TEXT, PRIMARY KEY (day, name))%1$s; CREATE TABLE s.log (day TIMESTAMP(0), line TEXT)%1$s;";
+            cluster.apply(graph.formatted(""));
+            for (String table : List.of("days", "s.log")) {
+                Postgres.execute(
+                        shunt,
+                        "INSERT INTO %s SELECT current_date - n %% 2 * 5, n::text FROM generate_series(1, 20000) n"
+                                .formatted(table));
+            }
+            cluster.apply(graph.formatted(" WITH (retention = '3 days', retention_column = day)"), "--allow-data-loss");
+
+            awaitValue(shunt, "SELECT count(*) FROM days", "10000");
+            awaitValue(shunt, "SELECT count(*) FROM s.log", "10000");
+        }
+    }
+
+    private static String keeping(String period) {
+        return EVENTS + " WITH (retention = '%s', retention_column = at);".formatted(period) + KINDS + TOTALS;
+    }
+
+    private static void awaitValue(Connection shunt, String sql, String value) {
+        eventually(() -> assertThatCode(() -> assertThat(Postgres.query(shunt, sql)).containsExactly(List.of(value))).doesNotThrowAnyException());
+    }
+}

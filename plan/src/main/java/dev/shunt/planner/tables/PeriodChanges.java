@@ -1,0 +1,159 @@
+package dev.shunt.planner.tables;
+
+import dev.shunt.algebra.Expiry;
+import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Catalog.Writable;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Refusal;
+import dev.shunt.planner.explain.ViewDigest;
+import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
+
+/** Tells what a change of a table's retention loses. */
+public final class PeriodChanges {
+    private PeriodChanges() {}
+
+    /** Completes "... would lose data", if the table would from now on lose what it has kept so far. */
+    public static Optional<String> lossBetween(Writable before, Writable after) {
+        String name = after.definition().name();
+        Optional<Expiry> earlier = before.definition().expiry();
+        return after.definition().expiry().flatMap(next -> {
+            if (earlier.isEmpty()) {
+                return Optional.of("Giving %s a retention".formatted(name));
+            } else if (!isSameTime(before, after)) {
+                return Optional.of("Expiring the rows of %s by another column or time zone".formatted(name));
+            } else if (next.mayBeShorterThan(earlier.get())) {
+                return Optional.of("Shortening the retention of %s".formatted(name));
+            }
+            return Optional.of("No longer adding the expiring rows of %s to their totals".formatted(name))
+                    .filter(_ -> next.rollups().size() < earlier.get().rollups().size());
+        });
+    }
+
+    /** Warnings for a plan from the one version to the other. */
+    public static List<String> inWords(GraphVersion live, GraphVersion next) {
+        var sentences = new ArrayList<String>();
+        new TreeMap<>(next.catalog().tables())
+                .forEach((name, table) -> table.definition().expiry().ifPresent(expiry -> {
+                    Optional<Writable> before = live.catalog().counterpartOf(table);
+                    List<String> views = viewsOver(name, next);
+                    if (before.flatMap(old -> lossBetween(old, table)).isPresent()) {
+                        sentences.add(lossIn(table.definition(), views));
+                    }
+                    before.flatMap(old -> old.definition().expiry()).ifPresent(earlier -> {
+                        List<String> lacking = Stream.concat(
+                                        views.stream().filter(view -> isNewOrOther(view, live, next)),
+                                        expiry.rollups().stream()
+                                                .filter(rollup -> earlier.rollups().stream()
+                                                        .noneMatch(old ->
+                                                                old.table().equals(rollup.table())))
+                                                .map(Expiry.Rollup::table))
+                                .toList();
+                        if (!lacking.isEmpty()) {
+                            sentences.add("%s cannot have the rows of %s that have expired, which keeps them for %s%s."
+                                    .formatted(
+                                            String.join(", ", lacking),
+                                            name,
+                                            earlier.periodInWords(),
+                                            earlier.rollups().isEmpty()
+                                                    ? ""
+                                                    : ". What is left of those is in " + namesOf(earlier)));
+                        }
+                    });
+                }));
+        return sentences;
+    }
+
+    private static String lossIn(TableDefinition table, List<String> views) {
+        Expiry expiry = table.expiry().orElseThrow();
+        return "%s will lose for good its rows WHERE %s < now() - INTERVAL '%s'%s. %s"
+                .formatted(
+                        table.name(),
+                        timeOf(table).name(),
+                        expiry.periodInWords(),
+                        views.isEmpty() ? "" : ", and so will " + String.join(", ", views),
+                        expiry.rollups().isEmpty()
+                                ? "No totals are kept of them."
+                                : "They are added to " + namesOf(expiry) + ".");
+    }
+
+    private static String namesOf(Expiry expiry) {
+        return expiry.rollups().stream().map(Expiry.Rollup::table).collect(Collectors.joining(", "));
+    }
+
+    private static boolean isNewOrOther(String view, GraphVersion live, GraphVersion next) {
+        ViewDigest before = live.views().get(view);
+        return before == null || !before.text().equals(next.views().get(view).text());
+    }
+
+    private static List<String> viewsOver(String table, GraphVersion version) {
+        var found = new TreeSet<>(Set.of(table));
+        for (int known = 0; known < found.size(); ) {
+            known = found.size();
+            version.views().forEach((view, digest) -> {
+                if (digest.inputs().stream().anyMatch(found::contains)) {
+                    found.add(view);
+                }
+            });
+        }
+        return found.stream()
+                .filter(name -> !name.equals(table) && !version.catalog().isIndex(name))
+                .toList();
+    }
+
+    private static boolean isSameTime(Writable before, Writable after) {
+        ColumnDefinition old = timeOf(before.definition());
+        ColumnDefinition next = timeOf(after.definition());
+        boolean isSameColumn = before.store().id().equals(after.store().id())
+                ? firstSlotOf(old, before).equals(firstSlotOf(next, after))
+                : old.name().equals(next.name());
+        boolean areInstants =
+                old.type().kind() == Type.Kind.TIMESTAMPTZ && next.type().kind() == Type.Kind.TIMESTAMPTZ;
+        return isSameColumn
+                && old.type().kind() == next.type().kind()
+                && (areInstants
+                        || before.definition()
+                                .expiry()
+                                .map(Expiry::zone)
+                                .equals(after.definition().expiry().map(Expiry::zone)));
+    }
+
+    private static List<Integer> firstSlotOf(ColumnDefinition column, Writable table) {
+        return table.namesByFirstSlot().entrySet().stream()
+                .filter(slot -> slot.getValue().equals(column.name()))
+                .map(Map.Entry::getKey)
+                .toList();
+    }
+
+    private static ColumnDefinition timeOf(TableDefinition table) {
+        return table.columns().get(table.expiry().orElseThrow().column());
+    }
+
+    static void permit(Writable before, Writable after, boolean allowDataLoss) {
+        lossBetween(before, after).filter(_ -> !allowDataLoss).ifPresent(change -> {
+            throw new Refusal(
+                    "%s would lose data. To see what, and to go on, pass --allow-data-loss.".formatted(change));
+        });
+    }
+
+    /** For the plan's line, if the retention changes. */
+    static Optional<String> reason(Writable before, Writable after) {
+        Optional<Expiry> next = after.definition().expiry();
+        return Optional.of(next.map(expiry -> "it keeps rows for %s%s"
+                                .formatted(
+                                        expiry.periodInWords(),
+                                        expiry.rollups().isEmpty() ? "" : ", and then adds them to " + namesOf(expiry)))
+                        .orElse("it keeps rows for good"))
+                .filter(_ -> !next.equals(before.definition().expiry()));
+    }
+}

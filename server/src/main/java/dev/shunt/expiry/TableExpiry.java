@@ -1,0 +1,182 @@
+package dev.shunt.expiry;
+
+import dev.shunt.algebra.Expiry;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.database.Snapshot;
+import dev.shunt.database.SourceOffset;
+import dev.shunt.database.Write;
+import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.RowChange;
+import dev.shunt.session.write.RowEncoder;
+import dev.shunt.value.SqlException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.Stream;
+
+/**
+ * Expires the rows of one table, a transaction at a time.
+ *
+ * <p>Safety: a transaction deletes rows and adds those same rows to their totals, and commits only if none of them and none of the totals has
+ * been written since it read them. So each row is counted as it stood when it went, and once, even if an outcome is never learnt. It takes
+ * only rows behind a logged frontier, and the log lets none of those be written again.
+ */
+final class TableExpiry {
+    /** What a row takes in the heap beyond its key: a change and a read. */
+    private static final int ROW_BYTES = 120;
+
+    private final Catalog.Writable table;
+    private final Expiry expiry;
+    private final RowEncoder encoder;
+    private final DueRows due;
+    private final BatchSize size = new BatchSize();
+    private long lastBound = Long.MIN_VALUE;
+    private volatile long lagMicros;
+    private volatile Optional<String> obstacle = Optional.empty();
+
+    /** A transaction that has yet to be committed. */
+    record Batch(
+            List<Catalog.Writable> tables,
+            List<RowChange> changes,
+            CommitPoint readAt,
+            DueRows.Found found,
+            long bound) {
+        Write with(SourceOffset state) {
+            return new Write(
+                    tables,
+                    changes,
+                    changes.stream()
+                            .map(change -> new Write.KeyRead(change.table(), change.key(), readAt))
+                            .toList(),
+                    Optional.of(state));
+        }
+    }
+
+    TableExpiry(Catalog.Writable table) {
+        this.table = table;
+        expiry = table.definition().expiry().orElseThrow();
+        encoder = new RowEncoder(table);
+        due = new DueRows(table.definition());
+    }
+
+    Catalog.Writable table() {
+        return table;
+    }
+
+    double lagSeconds() {
+        return lagMicros / 1e6;
+    }
+
+    Optional<String> obstacle() {
+        return obstacle;
+    }
+
+    void stopFor(String why) {
+        obstacle = Optional.of(why);
+    }
+
+    /** The graph has changed, so the table may have been without its retention for a moment. */
+    void startOver() {
+        due.startOver();
+    }
+
+    /**
+     * Empty if no row can expire now.
+     *
+     * @param snapshot covers the commit of a frontier that is not before {@code bound}
+     */
+    Optional<Batch> read(Snapshot snapshot, long bound, long mostBytes) {
+        if (bound < lastBound) {
+            due.startOver();
+        }
+        lastBound = bound;
+        if (!table.equals(snapshot.catalog().tables().get(table.definition().name()))) {
+            return Optional.empty();
+        }
+        obstacle = obstacleIn(snapshot);
+        if (obstacle.isPresent()) {
+            return Optional.empty();
+        }
+        List<RollupRows> rollups = expiry.rollups().stream()
+                .map(rollup ->
+                        new RollupRows(rollup, snapshot.catalog().tables().get(rollup.table())))
+                .toList();
+        var changes = new ArrayList<RowChange>();
+        var bytes = new AtomicLong();
+        DueRows.Found found = due.read(snapshot, bound, size.rows(), row -> {
+            changes.add(encoder.delete(row));
+            long held = bytes.addAndGet(ROW_BYTES + changes.getLast().key().length);
+            for (RollupRows rollup : rollups) {
+                add(row, rollup);
+                held += rollup.bytes();
+            }
+            return held < mostBytes;
+        });
+        if (found.count() == 0) {
+            due.pass(found, bound);
+            lagMicros = 0;
+            return Optional.empty();
+        }
+        rollups.forEach(rollup -> changes.addAll(rollup.over(snapshot)));
+        return Optional.of(new Batch(
+                Stream.concat(Stream.of(table), rollups.stream().map(RollupRows::table))
+                        .toList(),
+                changes,
+                snapshot.point(),
+                found,
+                bound));
+    }
+
+    /** Gives whether more rows are due already. */
+    boolean committed(Batch batch, Duration waited) {
+        DueRows.Found found = batch.found;
+        boolean wasFull = found.wasCutShort() || size.isFilledBy(found.count());
+        long lag = wasFull ? lagOf(batch) : 0;
+        if (found.wasCutShort()) {
+            size.wasTooLarge(found.count());
+        } else {
+            size.committed(found.count(), waited, lag > lagMicros);
+        }
+        lagMicros = lag;
+        due.pass(found, batch.bound);
+        return wasFull;
+    }
+
+    void conflicted(Batch batch) {
+        size.wasTooLarge(batch.found.count());
+        lagMicros = lagOf(batch);
+    }
+
+    private static long lagOf(Batch batch) {
+        return (long) ((double) batch.bound
+                - Expiry.positionOf(batch.found.least().orElseThrow().getFirst()));
+    }
+
+    private void add(Object[] row, RollupRows rollup) {
+        try {
+            rollup.add(row);
+        } catch (SqlException failure) {
+            throw new SqlException(
+                    failure.state(),
+                    "a row cannot be added to %s: %s"
+                            .formatted(rollup.table().definition().name(), failure.getMessage()));
+        }
+    }
+
+    /** A snapshot within a large transaction lacks its rows, so they would be passed by. */
+    private Optional<String> obstacleIn(Snapshot snapshot) {
+        List<String> tables = Stream.concat(
+                        Stream.of(table.definition().name()),
+                        expiry.rollups().stream().map(Expiry.Rollup::table))
+                .toList();
+        if (snapshot.unfinishedLoad()
+                .filter(load -> !Collections.disjoint(load.affected(), tables))
+                .isPresent()) {
+            return Optional.of("waits for a large transaction");
+        }
+        return Optional.of("waits for its index to be built again").filter(_ -> !due.canBeReadIn(snapshot));
+    }
+}

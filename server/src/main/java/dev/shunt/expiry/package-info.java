@@ -1,0 +1,2 @@
+/** Deletes the rows that have outlived their table's retention, and adds them to their totals. */
+package dev.shunt.expiry;
