@@ -202,6 +202,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [One descriptor for each type and function, and the zone inside the call](descriptors.md)
 - [Ordered windows keep their results, in pages](ordered-windows.md)
 - [The time in a view is a table](the-clock.md)
+- [Expiry is a writer, and the ledger holds its frontier](retention.md)
 - [Tables without a key, and schemas](keyless-tables-and-schemas.md)
 - [Turning subqueries into joins](subqueries.md)
 - [Ad-hoc queries run on one node, and never spill](ad-hoc-queries.md)

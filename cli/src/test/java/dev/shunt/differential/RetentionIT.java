@@ -1,8 +1,8 @@
 package dev.shunt.differential;
 
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.testing.LocalCluster;
@@ -142,6 +142,8 @@ class RetentionIT {
     }
 
     private static void awaitValue(Connection shunt, String sql, String value) {
-        eventually(() -> assertThatCode(() -> assertThat(Postgres.query(shunt, sql)).containsExactly(List.of(value))).doesNotThrowAnyException());
+        eventually(() -> assertThatCode(
+                        () -> assertThat(Postgres.query(shunt, sql)).containsExactly(List.of(value)))
+                .doesNotThrowAnyException());
     }
 }

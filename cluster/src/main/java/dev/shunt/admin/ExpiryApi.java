@@ -1,6 +1,7 @@
 package dev.shunt.admin;
 
 import dev.shunt.security.Role;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -15,6 +16,7 @@ public interface ExpiryApi {
      * @param paused whether nothing expires, as the cluster was restored
      * @param heldBackSeconds by how much the clocks are ahead of the time that rows expire by
      */
+    @Since(6)
     record Report(boolean paused, double heldBackSeconds, List<TableReport> tables) {
         /** Less comes of any restart, and only keeps rows a little longer. */
         private static final double NOTABLE_SECONDS = 60;

@@ -1,0 +1,40 @@
+# Expiry is a writer, and the ledger holds its frontier
+
+**Problem.** At 60,000 rows a second, 3 billion rows double in 14 hours, and nothing could be trimmed. A new user's trial (model-run) gave that as the first reason not to adopt Shunt:
+a source's table refuses `DELETE`, and a purge of one's own table took the totals with it.
+
+## Who deletes
+These were reasoned, and only the last was built.
+- *Merges drop old rows,* as RocksDB's and ClickHouse's do. Views would never be told.
+- *Each shard deletes its own rows in an epoch.* No key would pass through the log, but totals are a base table, and would then be computed: a replay, a twin, a backup's
+  cut and every conflict check would have to know of writes that the log does not have.
+- *An ordinary transaction from the coordinator's node.* It deletes rows, writes their totals, names all those keys as read, and moves a source offset. So it is
+  exactly once for the reasons that an `UPDATE` and a source are, and the write window prices it as any write.
+
+## Finding the rows
+- *A scan, which skips blocks by their least and greatest time.* It is free where keys rise with the time, and reads the whole table each second where they are random.
+- *An index by the time,* made with the retention, and spread over all shards. Chosen. It costs a second copy of the key and the time. A key that begins with the time needs none.
+
+`ORDER BY at LIMIT n` asks each shard for all n once that is over 10,000, which is 160 times too many on forty machines. But expiry needs no exact order. Each shard gives its first n / shards,
+and all are deleted. The least of them is where the next read starts, so that a read passes over one batch of tombstones, and not over all that no merge has dropped yet.
+That start has the key too, or a `DATE`, whose rows all come due at midnight, would be read from its first row again and again.
+
+## Late rows
+A row that is written again after it was counted would be counted twice. A check in the session is a race, since the frontier may move before the commit.
+A read of the frontier as a key would conflict each second. So the gateway notes the oldest time in each write or load, and the ledger compares that one number with the frontier.
+Expiry reads only from a snapshot that follows the frontier's commit.
+
+That alone would stop a topic from being read again: it is one commit, and always has rows just ahead of the frontier. So a source holds the frontier at its oldest uncommitted row.
+The hold is in memory and only spares it the refusal. The ledger is still the fence.
+
+## The time
+The logged time is the lesser of the cluster's clock and of the last logged time plus what a monotonic clock has measured since.
+- *Only the coordinator measures.* Each failover would lose seconds for good, and an operator would have to confirm them.
+- *Catching up by a small share, or trusting gaps under a minute.* Either deletes early after a jump, however slightly.
+- *Every node watches the log, and measures from when it saw a time.* Chosen. Only an outage of all nodes is lost.
+
+A restore pauses expiry altogether. It could have gone on from the backup's time, but whoever restores an old backup most likely wants its oldest rows.
+
+## Checks
+`ExpirySimulationTest` has three nodes take turns, with lost commits and answers, deposed coordinators that go on, jumps of the clocks, and writers between a read and its commit.
+`promises/run ./shunt expiry` does the same to real processes, whose clocks it moves with libfaketime.
