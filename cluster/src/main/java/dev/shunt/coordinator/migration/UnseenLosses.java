@@ -38,7 +38,8 @@ final class UnseenLosses {
     private static boolean losesData(Catalog.Writable table, GraphVersion next) {
         return next.catalog()
                 .counterpartOf(table)
-                .filter(later -> keepsAll(table, later) && PeriodChanges.lossBetween(table, later).isEmpty())
+                .filter(later -> keepsAll(table, later)
+                        && PeriodChanges.lossBetween(table, later).isEmpty())
                 .isEmpty();
     }
 

@@ -3,7 +3,6 @@ package dev.shunt.planner.tables;
 import dev.shunt.algebra.Expiry;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
-import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Catalog.Writable;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Refusal;
