@@ -21,9 +21,14 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One node's part in one backfill, from the epoch that starts it to the one that attaches it. Safe from any thread. */
 final class RunningBackfill {
+    /** At debug, it tells scripts/where-time-goes when this node ended each phase. */
+    private static final Logger LOG = LoggerFactory.getLogger(RunningBackfill.class);
+
     final Backfill backfill;
     final List<PartShape> parts;
 
@@ -62,6 +67,7 @@ final class RunningBackfill {
         links = new ShuffleLinks(builder.memory);
         open = new ScanRange(epoch);
         scansLeft = backfill.passes().size() * builder.led.size();
+        LOG.debug("began {}", backfill.id());
     }
 
     void start(int shard, ShardSnapshot snapshot) {
@@ -110,6 +116,9 @@ final class RunningBackfill {
             ScanPoint[] points = range.points.get(shard);
             points[pass] = new ScanPoint(points[pass].position(), points[pass].rowsRead() + rowsRead);
             range.runningPieces--;
+            if (scansLeft == 0 && ranges().allMatch(each -> each.runningPieces == 0)) {
+                LOG.debug("scanned {}", backfill.id());
+            }
         });
     }
 
@@ -251,6 +260,7 @@ final class RunningBackfill {
     /** One more shard has its result. */
     void finished() {
         if (isComputed()) {
+            LOG.debug("computed {}", backfill.id());
             builder.announce();
         }
     }
