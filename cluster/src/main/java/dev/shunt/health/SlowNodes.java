@@ -245,7 +245,10 @@ public final class SlowNodes {
     /** A full link that carries less is several times slower than most others have shown themselves to be. */
     private static long leastNormalRate(List<Latencies> others) {
         long usualCapacity = median(others, node -> node.throughput().capacity());
-        return Math.max(Throughput.NOTABLE_BYTES_PER_SECOND, usualCapacity / TIMES_THE_OTHERS);
+        return Math.clamp(
+                usualCapacity / TIMES_THE_OTHERS,
+                Throughput.NOTABLE_BYTES_PER_SECOND,
+                Throughput.HARMLESS_BYTES_PER_SECOND);
     }
 
     /** A flush and a round trip wait for a core several times, so where cores are scarce their times tell of little else. */

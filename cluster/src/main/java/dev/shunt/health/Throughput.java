@@ -16,6 +16,12 @@ public record Throughput(long bytesPerSecond, long peakBytesPerSecond) {
     /** 400 Mbit/s, which a link is taken to carry until it has been tried. A trial shows no more, as it is too short to. */
     static final long AMPLE_BYTES_PER_SECOND = 50_000_000;
 
+    /**
+     * 160 Mbit/s, several times what a node's epochs and checkpoints need. A link that carries as much only lengthens a backfill, however
+     * fast the others are, and moving its shards would cost more.
+     */
+    static final long HARMLESS_BYTES_PER_SECOND = 20_000_000;
+
     /** In bytes a second. */
     long capacity() {
         return peakBytesPerSecond < NOTABLE_BYTES_PER_SECOND ? AMPLE_BYTES_PER_SECOND : peakBytesPerSecond;

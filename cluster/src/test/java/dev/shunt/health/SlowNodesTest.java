@@ -129,6 +129,18 @@ class SlowNodesTest {
         assertThat(nodes.all()).isEmpty();
     }
 
+    /** The figures are those of a coordinator that lost a third of its time to neighbours, during a shuffle. */
+    @Test
+    void aLinkThatCarriesPlentyIsNotSlowHoweverMuchTheOthersHaveShown() {
+        Latencies other = millis(10, 3, 6).withNetwork(Duration.ofMillis(6), new Throughput(60_000_000, 255_000_000));
+
+        report(60, other.withNetwork(Duration.ofMillis(84), new Throughput(35_000_000, 255_000_000)), other, other);
+        assertThat(nodes.all()).isEmpty();
+
+        report(1, other.withNetwork(Duration.ofMillis(84), new Throughput(12_000_000, 255_000_000)), other, other);
+        assertThat(nodes.all()).isEqualTo(Map.of(FIRST, Resource.NETWORK));
+    }
+
     private static Latencies millis(long processor, long disk, long network) {
         return new Latencies(1_000 * processor, 1_000 * disk, 1_000 * network);
     }
