@@ -29,6 +29,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Benchmarks of the earlier engine](earlier-benchmarks.md)
 - [The new engine on forty machines](forty-machines-new-engine.md)
 - [Forty machines, with one write window and credits](forty-machines-with-one-window.md)
+- [Where the time goes on forty machines](where-the-time-goes.md)
 - [A stand-in for forty machines](forty-machines-in-simulation.md)
 
 ## What we build on

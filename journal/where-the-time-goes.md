@@ -7,3 +7,59 @@
 2. Do the two fixes since then give writers their rate? If not, which node's work holds them, and is it work that fewer rows would lessen?
 
 The slowest of forty sets each barrier, and copies grow with the shards, so a smaller cluster would not tell. The run has forty machines of 4 cores and one for the client, 3 billion rows and 100,000 changes a second.
+
+## The method
+`scripts/record-machine` samples each machine twice a second: its processor ticks, link and disk, and the node's threads by name. Each node logs when it has scanned its shards' part of each backfill.
+`scripts/where-time-goes` makes the tables from those. Backfills overlap, so *half* adds up the time in which fewer than half the machines had scanned all that had begun, and likewise *90%* and *all*.
+The rest of a migration is its start, last sorts, epochs and checkpoint. Planning and the estimate come before it. Sending has no column of its own, as it is computing too: it is `transport`, and about half of `other`, where the machines' tunnels are.
+
+## At `e53ae9ef`
+One run, with no fault injected: [the report](results/parcels-3B-e53ae9ef.txt). It took 56 core-hours. Eight nodes ran a profiler. Neighbours took 9% of the time, and 49% and 35% from two machines.
+
+| The 12 changes | Seconds | How it was counted |
+|---|--:|---|
+| **Took** | **262** | With 82% of the rate, so it does not count toward the target |
+| The limit for the work that they did | 96 | 9,650 core-seconds of backfills, on the 101 cores that steady traffic and the neighbours left idle |
+| The limit of these machines | 35 | The [least rows](counting-rows.md#the-least-work), 21 billion, at the 96 ns of the cheapest pass that ran, a sum over each table: 20 s. And two epochs and a checkpoint for each of the nine changes that build |
+
+| Change | Took, s | Half | 90% | All | Tail | Core-s | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|---|
+| First build | 276 | 150 | 196 | 271 | 75 | 13,704 | 1.2 times the work; two returns to a checkpoint for slow nodes |
+| 02 | 13.7 | 5.5 | 7.5 | 10.5 | 3 | 402 | A machine that lost 52% of its time |
+| 04 | 10.5 | 2.5 | 3.5 | 5.5 | 2 | 257 | The same |
+| 05 | 26.6 | 7.5 | 12 | 22 | 10 | 808 | Another that lost 52%, with differences that were one piece each, so nobody could help |
+| 06 | 24.4 | 15 | 17.5 | 22 | 4.5 | 1,508 | Those two, though followers took 30% of their work |
+| 08 | 16.2 | 8 | 10 | 12 | 2 | 862 | One of them |
+| 09 | 8.5 | 4.5 | 5.5 | 6 | 0.5 | 480 | |
+| 10 | 9.4 | 4.5 | 5.5 | 6.5 | 1 | 442 | |
+| 11 | 105.2 | 46 | 60.5 | 81.5 | 21 | 4,857 | A false alarm moved shards to a machine whose cold reads were slow |
+| 12 | 15.0 | 0.5 | 0.5 | 1.5 | 1 | 25 | One hot partition on the robbed machine, and the handover that undid that alarm |
+
+| Up to the 90% | Backfills | Epochs | Merges, replicas | Transport | JVM | Other | Stolen | Disk | Idle | MB/s sent by each |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| First build | 39% | 0% | 7% | 6% | 4% | 13% | 9% | 1% | 22% | 54 |
+| 02 | 31% | 2% | 5% | 9% | 4% | 19% | 9% | 1% | 20% | 82 |
+| 05 | 36% | 7% | 2% | 3% | 4% | 10% | 6% | 1% | 31% | 8 |
+| 06 | 49% | 7% | 3% | 5% | 4% | 12% | 8% | 0% | 12% | 24 |
+| 08 | 45% | 7% | 2% | 4% | 3% | 13% | 7% | 0% | 18% | 14 |
+| 11 | 44% | 4% | 3% | 5% | 3% | 13% | 10% | 1% | 16% | 41 |
+
+A machine that still had pieces of its own was only 2-6% idle, so the idle ones were waiting for the others' scans.
+
+| Single requests, ms | Steady: median | Slowest 1% | In the changes: median | Slowest 1% |
+|---|--:|--:|--:|--:|
+| From an acknowledgement until it shows | 1,129 | 2,108 | 2,315 | **12,839** |
+| An acknowledgement, from when it was due | 56 | 5,346 | 2,203 | 64,111 |
+| A read by key | 22 | 83 | 26 | 207 |
+
+### What follows
+- **Most machines scan for 94 s, and 73 s more are spent on the slower half.** So the first thing is less work for each row, and the second is pieces that can be lent. The other 95 s are fixed costs of 12 changes and their stages, and the alarm.
+- **A false alarm broke the 10 s.** Twice the coordinator was called slow in its network, at 35 and 48 MB/s, because other links had shown five times that. It had lost a third of its time to neighbours, and the round trip was 66 to 84 ms.
+  All shards went back to a checkpoint. One of its shards came to a machine that read cold pages at 10 to 15 MB/s, whose next epochs took 8.4, 6.0 and 8.1 s. The lag reached 16.3 s, and the writers never caught up.
+  A link that carries 160 Mbit/s is now never slow. **A disk that is slow only to read is still not noticed,** as its canary writes.
+- **Until that alarm the writers had their rate on average,** so the window's two fixes hold. They fell to 56% for 10 s in change 02, when two nodes' heaps, which had shrunk, grew again: touching those pages paused one for 0.87 s. The heap now stays.
+- **An empty epoch took 200 to 1,200 ms with one coordinator, and 40 to 150 with the next.** Its loop is one thread, and that machine was the slower.
+
+### Tried, and not taken
+**Followers that help before their own pieces have run out,** once a leader has twice their backlog, so that their own followers help them in turn ([the patch](spikes/early-loans.patch)).
+In `FortyMachines` a change took 23.0, 24.7 and 24.6 s with three seeds, against 24.5, 24.7 and 26.1. That is 4%, for more copies loaded and a second rule.

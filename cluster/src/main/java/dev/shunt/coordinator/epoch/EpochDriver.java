@@ -382,7 +382,7 @@ final class EpochDriver {
                     EpochCost.of(took, reports.stream().map(EpochReport::work).toList());
             epochStartedAt = Optional.empty();
             LOG.debug(
-                    "{}: {} writes, {} rows changed, {} attached, {} ms, {} busy, {} of work; {}",
+                    "{}: {} writes, {} rows changed, {} attached, {} ms, {} busy, {} of work",
                     epoch,
                     work.writes().rows(),
                     reports.stream()
@@ -391,8 +391,7 @@ final class EpochDriver {
                     order.agreed().computed().size(),
                     took.toMillis(),
                     Math.round(1000 * cost.busySeconds()),
-                    Math.round(1000 * cost.workSeconds()),
-                    reports.stream().map(EpochReport::work).flatMap(Optional::stream).map(w -> w.busy().toMillis() + "/" + w.processor().toMillis()).toList());
+                    Math.round(1000 * cost.workSeconds()));
             measure(took, cost, work.writes(), forFills, reports);
             finish(work, reports);
         };
