@@ -63,3 +63,6 @@ A machine that still had pieces of its own was only 2-6% idle, so the idle ones 
 ### Tried, and not taken
 **Followers that help before their own pieces have run out,** once a leader has twice their backlog, so that their own followers help them in turn ([the patch](spikes/early-loans.patch)).
 In `FortyMachines` a change took 23.0, 24.7 and 24.6 s with three seeds, against 24.5, 24.7 and 26.1. That is 4%, for more copies loaded and a second rule.
+
+## Writers, and faults
+The next questions: where does a transaction wait when the rate dips, does a longer turn or the idle class for backfills' threads shorten that, and do a dead node and a frozen coordinator keep within the 10 s?
