@@ -31,6 +31,7 @@ import java.util.TreeMap;
 import java.util.function.BinaryOperator;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -179,16 +180,21 @@ public record Journal(
 
     /** The disk that the migrations which are building were promised on each node. */
     public long promisedDiskBytes() {
-        return filling().stream()
-                .filter(current -> !current.progress().finished())
+        return unfinished().stream()
                 .mapToLong(current -> current.migration().reservedDiskBytes())
                 .sum();
     }
 
-    /** The disk that the running migrations were promised on a node, and have not used yet. */
-    public long reservedDiskBytes(NodeId node) {
+    private List<RunningMigration> unfinished() {
         return filling().stream()
                 .filter(current -> !current.progress().finished())
+                .toList();
+    }
+
+    /** The disk that the running migrations were promised on each node, and have not used yet. */
+    public ToLongFunction<NodeId> reservedDiskBytes() {
+        List<RunningMigration> unfinished = unfinished();
+        return node -> unfinished.stream()
                 .mapToLong(current -> Math.max(
                         0,
                         current.migration().reservedDiskBytes()

@@ -425,11 +425,14 @@ class LedgerTest {
                 new Step.RecordCheckpoint(
                         new Checkpoint(ledger.state().nextCheckpoint(), CommitPoint.START), List.of(saved), 0));
 
-        assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(0))).isEqualTo(RESERVED_BYTES - 300);
-        assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isEqualTo(RESERVED_BYTES);
+        assertThat(ledger.state().journal().reservedDiskBytes().applyAsLong(new NodeId(0)))
+                .isEqualTo(RESERVED_BYTES - 300);
+        assertThat(ledger.state().journal().reservedDiskBytes().applyAsLong(new NodeId(1)))
+                .isEqualTo(RESERVED_BYTES);
 
         apply(TERM, new Step.RollBack(2, "it was cancelled", 0));
-        assertThat(ledger.state().journal().reservedDiskBytes(new NodeId(1))).isZero();
+        assertThat(ledger.state().journal().reservedDiskBytes().applyAsLong(new NodeId(1)))
+                .isZero();
         assertThat(ledger.state().journal().history().reports().getLast().diskBytes())
                 .isEqualTo(300);
     }

@@ -31,6 +31,7 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -359,10 +360,11 @@ public final class Roster {
     public boolean isDiskFull(long moreBytes) {
         Journal journal = term.state().journal();
         long promised = journal.promisedDiskBytes();
+        ToLongFunction<NodeId> reserved = journal.reservedDiskBytes();
         return up.entrySet().stream()
                 .anyMatch(node -> node.getValue().pressure().freeDiskBytes()
                         < Pressure.LEAST_FREE_DISK_BYTES
-                                + reservations.unspentBytes(promised, journal.reservedDiskBytes(node.getKey()))
+                                + reservations.unspentBytes(promised, reserved.applyAsLong(node.getKey()))
                                 + moreBytes);
     }
 
