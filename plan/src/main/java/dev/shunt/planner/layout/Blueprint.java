@@ -61,6 +61,7 @@ public final class Blueprint implements LayoutContext {
     private final Map<Identity, Design> byIdentity = new HashMap<>();
 
     private final Map<Identity, List<Tap>> taps = new HashMap<>();
+    private final Set<Instance> shownJoined = new HashSet<>();
     private final TermTracer tracer = new TermTracer();
     private int placeholders;
     private String currentView = "";
@@ -95,16 +96,38 @@ public final class Blueprint implements LayoutContext {
     /** Once all views are laid out: an empty blueprint in which to lay them out again, if this one cannot stand or can be bettered. */
     public Optional<Blueprint> nextAttempt() {
         if (hindsight.allowsSpareLookups() && hasCycle()) {
-            return Optional.of(with(new Hindsight(false, hindsight.laterIndexes(), hindsight.firstStages())));
+            return Optional.of(with(new Hindsight(false, hindsight.laterIndexes(), hindsight.firstStages(), hindsight.factGroupings())));
         }
         Map<Identity, Atom.Group> firstStages = firstStages();
         List<IndexedRows> late = attempt < MOST_ATTEMPTS_TO_SHARE ? joins.lateIndexes() : List.of();
-        return late.isEmpty() && firstStages.size() == hindsight.firstStages().size()
+        Map<Identity, FactGrouping> factGroupings = hindsight.factGroupings().isEmpty() ? factGroupings(firstStages) : hindsight.factGroupings();
+        return late.isEmpty() && firstStages.size() == hindsight.firstStages().size() && factGroupings.size() == hindsight.factGroupings().size()
                 ? Optional.empty()
                 : Optional.of(with(new Hindsight(
                         hindsight.allowsSpareLookups(),
                         Lists.concatenate(hindsight.laterIndexes(), late),
-                        firstStages)));
+                        firstStages,
+                        factGroupings)));
+    }
+
+    /** The groups behind a DISTINCT follow those that count them: by themselves they could not tell which index is needed anyway. */
+    private Map<Identity, FactGrouping> factGroupings(Map<Identity, Atom.Group> firstStages) {
+        List<GroupDesign> all = designs.values().stream()
+                .filter(GroupDesign.class::isInstance)
+                .map(GroupDesign.class::cast)
+                .toList();
+        var excluded = new HashSet<>(firstStages.keySet());
+        all.stream()
+                .flatMap(groups -> groups.columns().stream())
+                .flatMap(column -> column.cell().levels().stream())
+                .forEach(level -> excluded.add(level.id()));
+        var found = new HashMap<Identity, FactGrouping>();
+        for (GroupDesign groups : all) {
+            if (policy.allowsGroupedFacts() && !excluded.contains(groups.id())) {
+                FactGrouping.of(groups, this, precedent).ifPresent(grouping -> found.putAll(grouping.withLevels(groups)));
+            }
+        }
+        return found;
     }
 
     private Map<Identity, Atom.Group> firstStages() {
@@ -146,6 +169,7 @@ public final class Blueprint implements LayoutContext {
     /** The edges whose sum is the block. State that is not yet designed is put down to the view. */
     public List<Edge> read(String view, NormalRelation block) {
         turnTo(view);
+        noteShown(block.rows());
         return taps(block.rows(), block.columns()).stream()
                 .map(tap -> tap.edge(block.columns()))
                 .toList();
@@ -154,6 +178,7 @@ public final class Blueprint implements LayoutContext {
     /** The check that holds the rows for which the hazard comes true, each with its key and the values at fault. */
     public StoreId watch(String view, Hazard hazard) {
         turnTo(view);
+        noteShown(hazard.rows());
         Term failure = hazard.failure();
         Identity id = hazard.checkId();
         RowDesign check = design(id, RowDesign.class, () -> {
@@ -194,6 +219,17 @@ public final class Blueprint implements LayoutContext {
             fails.add(Terms.test(Function.NOT, side));
         }
         return failing;
+    }
+
+    private void noteShown(Rows rows) {
+        if (JoinOrder.isJoin(rows)) {
+            shownJoined.addAll(rows.instances());
+        }
+    }
+
+    /** Whether a view or a check has joined rows of the instance, and not only groups of them. */
+    boolean showsJoined(Instance instance) {
+        return shownJoined.contains(instance);
     }
 
     String currentView() {
@@ -288,6 +324,20 @@ public final class Blueprint implements LayoutContext {
         return precedent.isMovedTo(foreignKey) || (!precedent.hasDemand(foreignKey) && policy.isRankedBy(table, key));
     }
 
+    /** The same for ranked rows, which go into an index either way. {@code ownKey} would spread them otherwise. */
+    boolean moves(Instance ranked, List<Term> key, List<Term> ownKey) {
+        List<List<Long>> live = precedent.keysOfIndexes(Rows.of(ranked.atom()).innerId().outline());
+        return live.contains(outlines(key)) || (!live.contains(outlines(ownKey)) && isRankedBy(ranked.atom(), key));
+    }
+
+    private static List<Long> outlines(List<Term> key) {
+        return key.stream().map(term -> term.id().outline()).toList();
+    }
+
+    boolean isRankedBy(Atom rows, List<Term> key) {
+        return policy.isRankedBy(rows, key);
+    }
+
     /** Reads an operand's rows, and its leaves, from an index that covers them. */
     Tap scan(IndexDesign index, Operand operand) {
         RowDesign store = index.store();
@@ -320,7 +370,12 @@ public final class Blueprint implements LayoutContext {
             Optional<Atom.Group> firstStage =
                     Optional.ofNullable(hindsight.firstStages().get(group.id()));
             firstStage.ifPresent(first -> groups(first).markAsFirstStageOf(group));
-            return new GroupDesign(this, group, firstStage, keyOf(group), placeholder());
+            Optional<FactGrouping> facts = Optional.ofNullable(hindsight.factGroupings().get(group.id()));
+            facts.ifPresent(grouping -> grouping.key().ifPresent(key -> {
+                Atom.Group early = grouping.grouped().early();
+                groupKeys.putIfAbsent(early.id(), precedent.keyOf(early).orElse(key));
+            }));
+            return new GroupDesign(this, group, firstStage, facts.map(FactGrouping::grouped), keyOf(group), placeholder());
         });
     }
 
@@ -475,16 +530,10 @@ public final class Blueprint implements LayoutContext {
                     .toList();
             for (Tap tap : taps(branch.rows(), read)) {
 
-                Expression own = tap.read(branch.copies());
-                Expression copies = branch.copies().equals(Terms.ONE)
-                        ? tap.copies()
-                        : tap.copies().equals(Expression.ONE)
-                                ? own
-                                : new Expression.Call(Function.MULTIPLY, List.of(tap.copies(), own), Type.BIGINT);
                 branches.add(new Tap(
                         tap.input(),
                         tap.filter(),
-                        copies,
+                        tap.times(branch.copies()).copies(),
                         leaf -> tap.read(
                                 ((Attribute.Choice) leaf.attribute()).terms().get(position))));
             }

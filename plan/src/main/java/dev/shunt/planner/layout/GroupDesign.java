@@ -34,6 +34,7 @@ public final class GroupDesign implements Design {
     private final Blueprint blueprint;
     private final Atom.Group group;
     private final Optional<Atom.Group> firstStage;
+    private final Optional<GroupedFacts> groupedFacts;
     private final GroupKey key;
     private final Store.Groups shape;
     private final String view;
@@ -47,10 +48,11 @@ public final class GroupDesign implements Design {
     private Optional<Identity> secondStage = Optional.empty();
 
     GroupDesign(
-            Blueprint blueprint, Atom.Group group, Optional<Atom.Group> firstStage, GroupKey key, StoreId placeholder) {
+            Blueprint blueprint, Atom.Group group, Optional<Atom.Group> firstStage, Optional<GroupedFacts> groupedFacts, GroupKey key, StoreId placeholder) {
         this.blueprint = blueprint;
         this.group = group;
         this.firstStage = firstStage;
+        this.groupedFacts = groupedFacts;
         this.key = key;
         this.shape = new Store.Groups(
                 placeholder, key.terms().size(), key.partitionWidth(), List.of(), List.of(), Optional.empty());
@@ -225,7 +227,10 @@ public final class GroupDesign implements Design {
                 .orElse(asked);
         Integer position = positions.get(cell.id());
         if (position == null) {
-            var edges = new ArrayList<>(cell.route().isEmpty() ? fromRows(cell) : fromFinerGroups(cell));
+            var edges = new ArrayList<>(groupedFacts
+                    .flatMap(facts -> facts.feed(cell, key.terms()))
+                    .map(this::fromGroupedFacts)
+                    .orElseGet(() -> cell.route().isEmpty() ? fromRows(cell) : fromFinerGroups(cell)));
             if (countsUnit(cell)) {
                 edges.add(new Edge(new Input.Unit(), Expression.TRUE, List.of(Expression.ONE), Expression.ONE));
             }
@@ -253,6 +258,12 @@ public final class GroupDesign implements Design {
         List<Term> read = Lists.concatenate(terms, filter);
         return blueprint.taps(blueprint.joins().asBefore(rows.including(terms), read), read).stream()
                 .map(tap -> tap.where(filter).edge(terms))
+                .toList();
+    }
+
+    private List<Edge> fromGroupedFacts(GroupedFacts.Feed feed) {
+        return blueprint.taps(feed.rows(), Lists.concatenate(feed.columns(), List.of(feed.copies()))).stream()
+                .map(tap -> tap.times(feed.copies()).edge(feed.columns()))
                 .toList();
     }
 

@@ -57,6 +57,11 @@ public final class LookupPolicy {
         return allowsSpans;
     }
 
+    /** See {@link GroupedFacts}. As with spans, a plan that has failed its rehearsal is made again without. */
+    boolean allowsGroupedFacts() {
+        return allowsSpans;
+    }
+
     boolean allowsLookups() {
         return allowsLookups;
     }
@@ -66,21 +71,21 @@ public final class LookupPolicy {
         return featureLevel >= WindowStack.FEATURE_LEVEL;
     }
 
-    /** Whether some ranking or window keeps the table's rows, spread by just these columns. */
-    boolean isRankedBy(Atom.Table table, List<Term> key) {
+    /** Whether some ranking or window keeps the atom's rows, spread by just these columns. */
+    boolean isRankedBy(Atom rows, List<Term> key) {
         while (!unvisited.isEmpty()) {
             unvisited.remove().instances().stream()
                     .map(Instance::atom)
                     .filter(atom -> visited.add(atom.id()))
                     .forEach(this::visit);
         }
-        return found.contains(Spread.of(table, key));
+        return found.contains(Spread.of(rows, key));
     }
 
     private void visit(Atom atom) {
         unvisited.addAll(JoinOrder.inputsOf(atom));
-        if (atom instanceof Atom.Ranked ranked && ranked.input().soleAtom().orElse(null) instanceof Atom.Table table) {
-            found.add(Spread.of(table, ranked.partition()));
+        if (atom instanceof Atom.Ranked ranked) {
+            ranked.input().soleAtom().ifPresent(rows -> found.add(Spread.of(rows, ranked.partition())));
         }
     }
 }

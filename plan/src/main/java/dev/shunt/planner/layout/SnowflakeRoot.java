@@ -41,7 +41,13 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
                 .map(Binding::given)
                 .distinct()
                 .toList();
-        List<Term> key = ownKey(root, given).orElse(given);
+        List<Term> key = ownKey(root, given)
+                .map(even -> first.stream()
+                        .map(step -> step.key().stream().map(Binding::given).toList())
+                        .filter(foreign -> blueprint.moves(root, foreign, even))
+                        .findFirst()
+                        .orElse(even))
+                .orElse(given);
         boolean hasOneKey = first.stream()
                 .allMatch(
                         step -> step.key().stream().map(Binding::given).toList().equals(key));
@@ -71,7 +77,7 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
                                 term -> term, term -> new Port(Port.LEFT, stored.indexOf(term)).read(term.type()))));
     }
 
-    private static boolean isScanned(Instance instance) {
+    static boolean isScanned(Instance instance) {
         return Snowflake.isStored(instance)
                 || (instance.atom() instanceof Atom.Union union
                         && !union.branches().isEmpty()
@@ -82,7 +88,7 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
 
     /**
      * Ranked rows may be as many as the facts, and are then spread evenly by their own key. They go to what they look up only
-     * if that is no less even than their partitions.
+     * if that is no less even than their partitions, or than those of a window over them.
      */
     private static Optional<List<Term>> ownKey(Instance root, List<Term> given) {
         return root.atom() instanceof Atom.Ranked ranked

@@ -6,6 +6,7 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Function;
@@ -39,6 +40,22 @@ record Tap(
         var all = new ArrayList<>(List.of(filter));
         conjuncts.forEach(conjunct -> all.add(read(conjunct)));
         return new Tap(input, Expressions.and(all), copies, leaves, terms);
+    }
+
+    /** Each row counts so many times as often. */
+    Tap times(Term factor) {
+        if (factor.equals(Terms.ONE)) {
+            return this;
+        }
+        Expression more = read(factor);
+        return new Tap(
+                input,
+                filter,
+                copies.equals(Expression.ONE)
+                        ? more
+                        : new Expression.Call(dev.shunt.expression.Function.MULTIPLY, List.of(copies, more), Type.BIGINT),
+                leaves,
+                terms);
     }
 
     Edge edge(List<Term> columns) {
