@@ -25,6 +25,11 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
                 this, attribute, attribute.type(), neverNull(attribute), scale(attribute), id.and(attribute.id()));
     }
 
+    /** A term over the atom's input, as one over its own rows. */
+    public Term passedOn(Term term) {
+        return Terms.replaceLeaves(term, leaf -> leaf(new Attribute.Passed(leaf)));
+    }
+
     public Optional<List<Term.Leaf>> key() {
         return atom.key().map(key -> key.stream().map(this::leaf).toList());
     }

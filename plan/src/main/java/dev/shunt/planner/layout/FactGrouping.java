@@ -1,5 +1,6 @@
 package dev.shunt.planner.layout;
 
+import java.util.function.Predicate;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
@@ -39,8 +40,13 @@ record FactGrouping(GroupedFacts grouped, Optional<GroupKey> key) {
     private static boolean isWanted(GroupDesign design, GroupedFacts grouped, Blueprint blueprint, Precedent precedent) {
         Identity group = design.id();
         String view = precedent.ownerOf(group).orElse(design.view());
-        if (precedent.holds(group) || servesAlike(precedent, view, group)) {
-            return servesAlike(precedent, view, grouped.early().id());
+        Identity early = grouped.early().id();
+        List<Identity> live = precedent.groupsServing(view).stream().map(Precedent.LiveGroups::id).toList();
+        // An outline leaves lookups out, so the two may have the same one.
+        Predicate<Identity> isLikeEarly = id -> id.outline() == early.outline() && id.fringe() == early.fringe();
+        if (precedent.holds(group) || live.stream().anyMatch(id -> id.outline() == group.outline())) {
+            return live.stream().anyMatch(isLikeEarly)
+                    && live.stream().filter(isLikeEarly.negate()).anyMatch(id -> id.outline() == group.outline());
         }
         Instance facts = grouped.facts();
         return !blueprint.showsJoined(facts)
@@ -61,10 +67,6 @@ record FactGrouping(GroupedFacts grouped, Optional<GroupKey> key) {
                     .ifPresent(level -> all.put(column.cell().levels().getFirst().id(), new FactGrouping(level, key)));
         }
         return all;
-    }
-
-    private static boolean servesAlike(Precedent precedent, String view, Identity groups) {
-        return precedent.groupsServing(view).stream().anyMatch(live -> live.id().outline() == groups.outline());
     }
 
     /**

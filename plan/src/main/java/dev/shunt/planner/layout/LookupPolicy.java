@@ -1,5 +1,6 @@
 package dev.shunt.planner.layout;
 
+import dev.shunt.planner.form.Terms;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.WindowStack;
 import dev.shunt.planner.form.Atom;
@@ -86,6 +87,15 @@ public final class LookupPolicy {
         unvisited.addAll(JoinOrder.inputsOf(atom));
         if (atom instanceof Atom.Ranked ranked) {
             ranked.input().soleAtom().ifPresent(rows -> found.add(Spread.of(rows, ranked.partition())));
+            Set<Instance> partitioned = Terms.leaves(ranked.partition()).stream()
+                    .map(Term.Leaf::instance)
+                    .collect(Collectors.toSet());
+            if (partitioned.size() == 1 && partitioned.iterator().next().atom() instanceof Atom.Ranked facts) {
+                found.add(Spread.of(facts, ranked.partition()));
+            }
+            found.add(Spread.of(
+                    ranked,
+                    ranked.partition().stream().map(Instance.of(ranked)::passedOn).toList()));
         }
     }
 }

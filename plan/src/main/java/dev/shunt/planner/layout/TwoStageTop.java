@@ -71,15 +71,15 @@ record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
                 Rows.of(first.atom()).where(List.of(ranksWithin(bound, first))),
                 ranked.kind(),
                 Terms.sorted(ranked.partition().stream()
-                        .map(term -> through(first, term))
+                        .map(first::passedOn)
                         .toList()),
                 ranked.order().stream()
-                        .map(key -> new Ranked.Order(through(first, key.value()), key.descending(), key.nullsFirst()))
+                        .map(key -> new Ranked.Order(first.passedOn(key.value()), key.descending(), key.nullsFirst()))
                         .toList()));
         UnaryOperator<Term> restate = term -> Terms.replaceLeaves(
                 term,
                 leaf -> leaf.attribute() instanceof Attribute.Passed passed
-                        ? through(second, through(first, passed.term()))
+                        ? second.passedOn(first.passedOn(passed.term()))
                         : second.leaf(leaf.attribute()));
         return new TwoStageTop(
                 Rows.of(second.atom())
@@ -90,9 +90,5 @@ record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
     private static Term ranksWithin(long bound, Instance ranking) {
         return Terms.test(
                 Function.LESS_OR_EQUAL, ranking.leaf(new Attribute.Rank()), Terms.literal(bound, Type.BIGINT));
-    }
-
-    private static Term through(Instance ranking, Term term) {
-        return Terms.replaceLeaves(term, leaf -> ranking.leaf(new Attribute.Passed(leaf)));
     }
 }

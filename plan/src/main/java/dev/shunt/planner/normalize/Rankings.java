@@ -209,7 +209,7 @@ final class Rankings {
                 .filter(Atom.Ranked::canBeStacked)
                 .map(lower -> lower.order().stream()
                         .skip(lower.window().orElseThrow().peerKeys())
-                        .map(key -> new Order(passedOn(key.value(), Instance.of(lower)), false, false))
+                        .map(key -> new Order(Instance.of(lower).passedOn(key.value()), false, false))
                         .toList())
                 .filter(keys ->
                         keys.size() == ties.size() && keys.stream().allMatch(key -> ties.contains(key.value())));
@@ -221,10 +221,6 @@ final class Rankings {
     private static List<Atom.Ranked.Call> distinct(List<Atom.Ranked.Call> calls) {
         var seen = new HashSet<Identity>();
         return calls.stream().filter(call -> seen.add(call.id())).toList();
-    }
-
-    static Term passedOn(Term term, Instance ranked) {
-        return Terms.replaceLeaves(term, leaf -> ranked.leaf(new Attribute.Passed(leaf)));
     }
 
     /**
@@ -259,7 +255,7 @@ final class Rankings {
         Instance instance = Instance.of(atom);
         var columns = new ArrayList<Term>();
         for (Term column : input.columns()) {
-            columns.add(passedOn(column, instance));
+            columns.add(instance.passedOn(column));
         }
         added.forEach(attribute -> columns.add(instance.leaf(attribute)));
         return new NormalRelation(Rows.of(atom), columns);

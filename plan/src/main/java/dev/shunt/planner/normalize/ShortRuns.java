@@ -73,7 +73,7 @@ final class ShortRuns {
                 .forEach(call -> needed.putIfAbsent(call.id(), call));
         List<Order> order = lower.order().stream()
                 .map(key -> new Order(
-                        Rankings.passedOn(key.value(), Instance.of(lower)), key.descending(), key.nullsFirst()))
+                        Instance.of(lower).passedOn(key.value()), key.descending(), key.nullsFirst()))
                 .toList();
         Atom.Ranked layer = Atom.Ranked.of(input, RankKind.ROW_NUMBER, keys, order)
                 .with(new Atom.Ranked.Window(lower.window().orElseThrow().peerKeys(), List.copyOf(needed.values())));
@@ -117,7 +117,7 @@ final class ShortRuns {
         List<List<Aggregation.Call>> parts = calls.stream().map(this::partsOf).toList();
         NormalRelation groups = grouping.of(
                 Rows.of(layer),
-                keys.stream().map(key -> Rankings.passedOn(key, rows)).toList(),
+                keys.stream().map(rows::passedOn).toList(),
                 parts.stream().flatMap(List::stream).toList());
         var columns = new ArrayList<>(groups.columns().subList(0, keys.size()));
         Iterator<Term> results = groups.columns().listIterator(keys.size());
@@ -130,7 +130,7 @@ final class ShortRuns {
 
     /** One aggregate over the layer's rows, or two counts that add up. */
     private List<Aggregation.Call> partsOf(Aggregation.Call call) {
-        Term value = Rankings.passedOn(call.argument(), rows);
+        Term value = rows.passedOn(call.argument());
         Optional<Term> ofRun = overRun(call).map(this::result);
         if (ofRun.isEmpty()) {
             return List.of(call.over(value));
