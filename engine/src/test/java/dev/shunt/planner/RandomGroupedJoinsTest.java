@@ -8,8 +8,6 @@ import dev.shunt.dataflow.Store;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.Random;
-import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -18,7 +16,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Groups of ranked facts and what they look up stay equal to PostgreSQL's, whether the facts are grouped first or moved. */
 class RandomGroupedJoinsTest {
-    private static final String COLUMNS = "(id INT PRIMARY KEY, p BOOLEAN, a INT, n NUMERIC(9, 2), s TEXT, ts TIMESTAMP);";
+    private static final String COLUMNS =
+            "(id INT PRIMARY KEY, p BOOLEAN, a INT, n NUMERIC(9, 2), s TEXT, ts TIMESTAMP);";
     private static final String TABLES = "CREATE TABLE t " + COLUMNS + " CREATE TABLE u " + COLUMNS;
     private static final String LATEST =
             "SELECT id, p, a, n, s, ts FROM (SELECT *, row_number() OVER (PARTITION BY id / 2 ORDER BY id DESC) AS nth FROM t) r WHERE nth = 1";
@@ -26,7 +25,7 @@ class RandomGroupedJoinsTest {
             SELECT {keys}, {totals} FROM ({facts}) e {join} WHERE {ofFacts} AND {ofBoth} GROUP BY {keys}""";
     private static final String WINDOW = """
             SELECT id, lag(s) OVER (PARTITION BY a ORDER BY ts, id, s) FROM ({facts}) e""";
-    private static final Map<String, List<String>> CHOICES = new TreeMap<>(Map.of(
+    private static final Map<String, List<String>> CHOICES = Map.of(
             "facts",
             List.of(
                     LATEST,
@@ -44,7 +43,14 @@ class RandomGroupedJoinsTest {
                     "JOIN u ON u.id = e.a AND NOT EXISTS (SELECT FROM u w WHERE w.a = e.id % 9)",
                     "JOIN (SELECT a AS id, bool_or(p) AS p, count(*)::int AS a, sum(n) AS n, min(s) AS s, min(ts) AS ts FROM t GROUP BY a) u ON u.id = e.a"),
             "keys",
-            List.of("u.s", "u.p, e.ts::date", "e.s, u.a", "e.ts::date - u.ts::date", "e.n, u.p", "e.a, e.p", "coalesce(u.s, e.s)"),
+            List.of(
+                    "u.s",
+                    "u.p, e.ts::date",
+                    "e.s, u.a",
+                    "e.ts::date - u.ts::date",
+                    "e.n, u.p",
+                    "e.a, e.p",
+                    "coalesce(u.s, e.s)"),
             "totals",
             List.of(
                     "count(*)",
@@ -59,7 +65,7 @@ class RandomGroupedJoinsTest {
             "ofFacts",
             List.of("true", "true", "e.id % 5 > 0", "e.s IS NOT NULL"),
             "ofBoth",
-            List.of("true", "true", "true", "u.id % 4 IS DISTINCT FROM 1", "e.p IS DISTINCT FROM u.p")));
+            List.of("true", "true", "true", "u.id % 4 IS DISTINCT FROM 1", "e.p IS DISTINCT FROM u.p"));
     private static final List<String> EDITED =
             List.of("totals", "totals", "totals", "ofFacts", "ofFacts", "ofBoth", "ofBoth", "keys", "join");
 
@@ -78,16 +84,13 @@ class RandomGroupedJoinsTest {
     @ParameterizedTest
     @MethodSource("seeds")
     void staysEqualToPostgres(int seed) throws SQLException {
-        var random = new Random(new Random(seed).nextLong());
-        var parts = new TreeMap<String, String>();
-        CHOICES.forEach((part, choices) -> parts.put(part, pick(random, choices)));
-        List<String> views = random.nextBoolean() ? List.of(GROUPS) : List.of(GROUPS, WINDOW);
+        var parts = new RandomParts(seed, CHOICES);
+        List<String> views = parts.pick(List.of(List.of(GROUPS), List.of(GROUPS, WINDOW)));
         new EditedUnderWrites(seed, TABLES, 100)
                 .run(
                         () -> {
-                            String part = pick(random, EDITED);
-                            parts.put(part, pick(random, CHOICES.get(part)));
-                            return views.stream().map(view -> filled(view, parts)).toList();
+                            parts.draw(parts.pick(EDITED));
+                            return views.stream().map(parts::filled).toList();
                         },
                         next -> {
                             VERSIONS.incrementAndGet();
@@ -104,17 +107,5 @@ class RandomGroupedJoinsTest {
                         && root.inputs().stream()
                                 .flatMap(own -> own.flow().source().stores())
                                 .anyMatch(store -> dataflow.storesById().get(store) instanceof Store.Ranking));
-    }
-
-    private static String filled(String view, Map<String, String> parts) {
-        String text = view;
-        for (Map.Entry<String, String> part : parts.entrySet()) {
-            text = text.replace("{" + part.getKey() + "}", part.getValue());
-        }
-        return text;
-    }
-
-    private static <T> T pick(Random random, List<T> choices) {
-        return choices.get(random.nextInt(choices.size()));
     }
 }

@@ -46,7 +46,7 @@ class RandomPatchesTest {
             "SELECT s.shop, count(n.a) AS n, sum(s.price) AS total FROM sold s FULL JOIN notes n ON n.id = s.id GROUP BY s.shop",
             "SELECT id, rank() OVER (PARTITION BY shop ORDER BY price) AS place, kind FROM sold",
             """
-            SELECT o.kind, count(*) AS n, sum(CARRIED) AS total FROM (SELECT DISTINCT ON (id / 2) * FROM items ORDER BY id / 2, id) l
+            SELECT o.kind, max(l.id) AS last, sum(CARRIED) AS total FROM (SELECT DISTINCT ON (id / 2) * FROM items ORDER BY id / 2, id) l
             JOIN open o ON o.id = l.order_id GROUP BY o.kind""",
             """
             SELECT o.shop, sum(p.n) AS n FROM (SELECT order_id + 0 AS order_id, price, count(*) AS n FROM noted GROUP BY 1, 2) p

@@ -38,10 +38,19 @@ public record Frame(Unit unit, Bound start, Bound end, String zone) {
         public boolean isBounded() {
             return side != Side.UNBOUNDED;
         }
+
+        private Bound mirrored() {
+            return offset == null ? this : new Bound(side == Side.PRECEDING ? Side.FOLLOWING : Side.PRECEDING, offset);
+        }
     }
 
     public static Frame rows(Bound start, Bound end) {
         return new Frame(Unit.ROWS, start, end, Zone.UTC.name());
+    }
+
+    /** The same rows, under the reverse order. */
+    Frame mirrored() {
+        return new Frame(unit, end.mirrored(), start.mirrored(), zone);
     }
 
     public boolean isWhole() {

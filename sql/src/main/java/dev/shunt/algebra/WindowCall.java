@@ -4,6 +4,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.value.Since;
 import dev.shunt.value.Type;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 
 /**
@@ -49,6 +50,22 @@ public record WindowCall(Kind kind, Expression argument, Frame frame, Object par
 
     public WindowCall over(Expression other) {
         return new WindowCall(kind, other, frame, parameter, type);
+    }
+
+    public WindowCall within(Frame other) {
+        return new WindowCall(kind, argument, other, parameter, type);
+    }
+
+    /** The call that gives the same under the reverse order, if there is one. */
+    public Optional<WindowCall> mirrored() {
+        return switch (kind) {
+            case SUM, MIN, MAX -> Optional.of(within(frame.mirrored()));
+            case FIRST ->
+                Optional.of(new WindowCall(Kind.LAST, argument, frame.mirrored(), null, type))
+                        .filter(_ -> parameter.equals(1L));
+            case LAST -> Optional.of(new WindowCall(Kind.FIRST, argument, frame.mirrored(), 1L, type));
+            case CONCATENATE, REPEATS, GATHER, PERCENTILE_CONT, PERCENTILE_DISC, MODE -> Optional.empty();
+        };
     }
 
     public boolean isRunningTotal() {

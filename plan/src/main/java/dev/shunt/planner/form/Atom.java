@@ -1,10 +1,13 @@
 package dev.shunt.planner.form;
 
+import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.IndexOrder;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.expression.Expression;
+import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
 
@@ -92,6 +95,10 @@ public sealed interface Atom extends Identity.Bearer {
             public Identity id() {
                 return value.id().and(descending ? 1 : 0).and(nullsFirst ? 1 : 0);
             }
+
+            public Order reversed() {
+                return new Order(value, !descending, !nullsFirst);
+            }
         }
 
         /** The sequences of the partition and of a window's calls are a part of its identity, as its store has them so. */
@@ -120,10 +127,23 @@ public sealed interface Atom extends Identity.Bearer {
                     id.and(computed.peerKeys).andInOrder(computed.calls));
         }
 
-        /** Whether it is a window that could be a part of a {@link dev.shunt.dataflow.WindowStack}. */
+        public boolean isRowNumber() {
+            return window.isEmpty() && kind == RankKind.ROW_NUMBER;
+        }
+
+        /** Its window, or for a ROW_NUMBER the running count that gives the same. */
+        public Window asWindow() {
+            return window.orElseGet(() -> new Window(
+                    order.size(),
+                    List.of(new Call(
+                            new WindowCall(WindowCall.Kind.SUM, Expression.ONE, Frame.UP_TO_ROW, null, Type.BIGINT),
+                            Terms.ONE))));
+        }
+
+        /** Whether it could be a part of a {@link dev.shunt.dataflow.WindowStack}. */
         public boolean canBeStacked() {
-            return window.isPresent()
-                    && window.get().calls.stream()
+            return (window.isPresent() || isRowNumber())
+                    && asWindow().calls.stream()
                             .noneMatch(call -> call.shape.kind().isForFirstRow() || Terms.usesClock(call.argument))
                     && partition.stream().noneMatch(Terms::usesClock)
                     && RowKeys.of(Rows.of(this)).isPresent();

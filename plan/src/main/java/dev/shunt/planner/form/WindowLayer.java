@@ -5,6 +5,9 @@ import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom.Ranked.Order;
 import dev.shunt.value.Type;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.DoublePredicate;
@@ -13,7 +16,7 @@ import java.util.stream.IntStream;
 
 /**
  * A window as some calls of a {@link WindowStack}. It lies on the store of the window that it reads, if its partitions lie within that store's
- * and it goes by the same order. Terms here are <em>flat</em>: their leaves are those of the lowest window's input, or results of the layers.
+ * and it goes by the same order, or by just the reverse. A ROW_NUMBER counts as a window. Terms here are <em>flat</em>: their leaves are those of the lowest window's input, or results of the layers.
  *
  * <pre>
  * LAG(at)          OVER (PARTITION BY line ORDER BY at)            the store, by line and time
@@ -25,17 +28,33 @@ import java.util.stream.IntStream;
  * among those, in which they stand in its own order. Where only its tie-breakers differ, no call depends on them.
  *
  * @param within what the window is partitioned by, beyond the store's key
+ * @param isReversed whether its order is the reverse of the store's
  */
-public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<Term> within) {
-    /** Empty if it needs a store of the older kind. {@code staysAsItIs} says so of others too. */
-    public static Optional<WindowLayer> of(Atom.Ranked ranked, Predicate<Atom.Ranked> staysAsItIs) {
-        if (!ranked.canBeStacked() || staysAsItIs.test(ranked)) {
+public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<Term> within, boolean isReversed) {
+    /** Which rankings and stacks are live: {@code exactly}, or {@code alike} but for what a patch can change. */
+    public record Live(Predicate<Identity> exactly, Predicate<Identity> alike) {
+        public static final Live NONE = new Live(_ -> false, _ -> false);
+    }
+
+    /** Empty if it needs a store of the older kind, or has one. */
+    public static Optional<WindowLayer> of(Atom.Ranked ranked, Live live) {
+        if (!ranked.canBeStacked()) {
             return Optional.empty();
         }
-        return ranked.rankedInput()
-                .flatMap(lower -> of(lower, staysAsItIs))
+        WindowLayer layer = ranked.rankedInput()
+                .flatMap(lower -> of(lower, live))
                 .flatMap(lower -> lower.under(ranked))
-                .or(() -> Optional.of(new WindowLayer(ranked, Optional.empty(), List.of())));
+                .orElseGet(() -> new WindowLayer(ranked, Optional.empty(), List.of(), false));
+        return Optional.of(layer).filter(_ -> !layer.yieldsTo(ranked, live));
+    }
+
+    /**
+     * Whether a ranking that gives the same is to be kept or patched instead. A ROW_NUMBER may be like one of fewer rows, which has a store of its own
+     * for that reason, and so a live stack goes first.
+     */
+    public boolean yieldsTo(Atom.Ranked own, Live live) {
+        return live.alike.test(own.id())
+                && (!own.isRowNumber() || live.exactly.test(own.id()) || !live.alike.test(storeId()));
     }
 
     /** The window whose rows are stored. */
@@ -52,27 +71,69 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
     }
 
     private Optional<WindowLayer> under(Atom.Ranked upper) {
-        Atom.Ranked base = base();
-        List<Term> partition = upper.partition().stream().map(this::flat).toList();
-        List<Term> finer = partition.stream()
-                .filter(key ->
-                        !(key instanceof Term.Literal) && !base.partition().contains(key))
-                .filter(key -> !isSameThroughout(key, partition))
-                .toList();
         List<Order> order = upper.order().stream()
                 .map(key -> new Order(flat(key.value()), key.descending(), key.nullsFirst()))
                 .toList();
-        Atom.Ranked.Window calls = upper.window().orElseThrow();
-        boolean hasItsOrder = order.equals(base.order())
+        Atom.Ranked.Window calls = upper.asWindow();
+        boolean reverses = !isStoredIn(order, calls);
+        if (reverses
+                && !(isStoredIn(order.stream().map(Order::reversed).toList(), calls)
+                        && calls.calls().stream()
+                                .allMatch(call -> call.shape().mirrored().isPresent()))) {
+            return Optional.empty();
+        }
+        return runsOf(upper.partition().stream().map(this::flat).toList())
+                .map(finer -> new WindowLayer(upper, Optional.of(this), finer, reverses));
+    }
+
+    private boolean isStoredIn(List<Order> order, Atom.Ranked.Window calls) {
+        List<Order> stored = base().order();
+        return order.equals(stored)
                 || (calls.calls().stream().noneMatch(call -> call.shape().dependsOnTies())
-                        && calls.peerKeys() <= base.order().size()
-                        && order.subList(0, calls.peerKeys())
-                                .equals(base.order().subList(0, calls.peerKeys())));
-        return hasItsOrder
-                        && partition.containsAll(base.partition())
-                        && finer.stream().allMatch(key -> isMonotonic(key, finer))
-                ? Optional.of(new WindowLayer(upper, Optional.of(this), finer))
+                        && calls.peerKeys() <= stored.size()
+                        && order.subList(0, calls.peerKeys()).equals(stored.subList(0, calls.peerKeys())));
+    }
+
+    /** What cuts the store's partitions into those of these keys, if each of those is a run of neighbours. */
+    private Optional<List<Term>> runsOf(List<Term> keys) {
+        List<Term> stored = base().partition();
+        var partition = new ArrayList<Term>();
+        var spelledOut = new HashMap<Term, Term>();
+        for (Term key : keys) {
+            Optional<SessionKey> session = SessionKey.of(key, this::isCounter)
+                    .filter(parts -> TermLogic.neverNull(parts.owner()) || stored.equals(List.of(parts.owner())));
+            partition.addAll(
+                    session.map(parts -> List.of(parts.owner(), parts.number())).orElse(List.of(key)));
+            // The sessions of a NULL all have the same key, so their number alone would part them.
+            session.filter(parts -> !TermLogic.neverNull(parts.owner()) && !keys.contains(parts.number()))
+                    .ifPresent(parts -> spelledOut.put(parts.number(), key));
+        }
+        if (spelledOut.keySet().stream().anyMatch(number -> Collections.frequency(partition, number) > 1)) {
+            return Optional.empty();
+        }
+        List<Term> decisive =
+                partition.stream().filter(key -> !spelledOut.containsKey(key)).toList();
+        List<Term> finer = partition.stream()
+                .distinct()
+                .filter(key -> !(key instanceof Term.Literal) && !stored.contains(key))
+                .filter(key -> !isSameThroughout(key, decisive))
+                .toList();
+        List<Term> given = finer.stream().filter(decisive::contains).toList();
+        return partition.containsAll(stored) && finer.stream().allMatch(key -> isMonotonic(key, given))
+                ? Optional.of(finer.stream()
+                        .map(key -> spelledOut.getOrDefault(key, key))
+                        .toList())
                 : Optional.empty();
+    }
+
+    /** Whether a result of the stack cuts its partitions, as the number of a session does. */
+    public boolean isBySession() {
+        return Terms.leaves(within).stream().anyMatch(leaf -> giving(leaf).isPresent());
+    }
+
+    /** One of its calls, for the order of the store. */
+    public WindowCall inStoredOrder(WindowCall call) {
+        return isReversed ? call.mirrored().orElseThrow() : call;
     }
 
     /** From a term over this window's rows. */
@@ -93,7 +154,9 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
     }
 
     public Atom.Ranked.Call callOf(Term.Leaf result) {
-        return window.window().orElseThrow().calls().get(((Attribute.WindowResult) result.attribute()).position());
+        return window.asWindow()
+                .calls()
+                .get(result.attribute() instanceof Attribute.WindowResult own ? own.position() : 0);
     }
 
     /** The result of a FIRST or a LAST of which a term takes the first value, if it does. */
@@ -139,6 +202,40 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
         return varying.size() == 1
                 && (isCount(call, keys)
                         || (keepsOrder(call, varying.getFirst().type()) && isMonotonic(varying.getFirst(), keys)));
+    }
+
+    /** Whether it is an integer that is never NULL or negative. */
+    private boolean isCounter(Term value) {
+        if (value instanceof Term.Leaf leaf) {
+            return giving(leaf)
+                    .map(layer -> layer.callOf(leaf))
+                    .filter(call -> isCount(call) && TermLogic.neverNull(call.argument()))
+                    .map(call -> call.shape().frame())
+                    .filter(frame -> frame.start().side() != Frame.Side.FOLLOWING
+                            && frame.end().side() != Frame.Side.PRECEDING)
+                    .isPresent();
+        }
+        if (!(value instanceof Term.Call call)) {
+            return isNumber(value, number -> number >= 0 && number <= Integer.MAX_VALUE);
+        }
+        return switch (call.function()) {
+            case ADD ->
+                call.type().equals(Type.BIGINT) && call.arguments().stream().allMatch(this::isCounter);
+            case COALESCE ->
+                call.arguments().size() == 2
+                        && isCounter(call.argument(1))
+                        && call.argument(0) instanceof Term.Leaf sum
+                        && giving(sum)
+                                .filter(layer -> isCount(layer.callOf(sum)))
+                                .isPresent();
+            default -> false;
+        };
+    }
+
+    private static boolean isCount(Atom.Ranked.Call call) {
+        return call.shape().kind() == WindowCall.Kind.SUM
+                && call.shape().type().kind().integral()
+                && isNeverNegative(call.argument());
     }
 
     /** A running count is a sum of ones that is 0 while it has none. */

@@ -96,12 +96,16 @@ public final class Blueprint implements LayoutContext {
     /** Once all views are laid out: an empty blueprint in which to lay them out again, if this one cannot stand or can be bettered. */
     public Optional<Blueprint> nextAttempt() {
         if (hindsight.allowsSpareLookups() && hasCycle()) {
-            return Optional.of(with(new Hindsight(false, hindsight.laterIndexes(), hindsight.firstStages(), hindsight.factGroupings())));
+            return Optional.of(with(new Hindsight(
+                    false, hindsight.laterIndexes(), hindsight.firstStages(), hindsight.factGroupings())));
         }
         Map<Identity, Atom.Group> firstStages = firstStages();
         List<IndexedRows> late = attempt < MOST_ATTEMPTS_TO_SHARE ? joins.lateIndexes() : List.of();
-        Map<Identity, FactGrouping> factGroupings = hindsight.factGroupings().isEmpty() ? factGroupings(firstStages) : hindsight.factGroupings();
-        return late.isEmpty() && firstStages.size() == hindsight.firstStages().size() && factGroupings.size() == hindsight.factGroupings().size()
+        Map<Identity, FactGrouping> factGroupings =
+                hindsight.factGroupings().isEmpty() ? factGroupings(firstStages) : hindsight.factGroupings();
+        return late.isEmpty()
+                        && firstStages.size() == hindsight.firstStages().size()
+                        && factGroupings.size() == hindsight.factGroupings().size()
                 ? Optional.empty()
                 : Optional.of(with(new Hindsight(
                         hindsight.allowsSpareLookups(),
@@ -124,7 +128,8 @@ public final class Blueprint implements LayoutContext {
         var found = new HashMap<Identity, FactGrouping>();
         for (GroupDesign groups : all) {
             if (policy.allowsGroupedFacts() && !excluded.contains(groups.id())) {
-                FactGrouping.of(groups, this, precedent).ifPresent(grouping -> found.putAll(grouping.withLevels(groups)));
+                FactGrouping.of(groups, this, precedent)
+                        .ifPresent(grouping -> found.putAll(grouping.withLevels(groups)));
             }
         }
         return found;
@@ -321,12 +326,14 @@ public final class Blueprint implements LayoutContext {
     boolean moves(Atom.Table table, List<Term> key) {
         var foreignKey = new ForeignKey(
                 table.store(), key.stream().map(StoredColumns::read).toList());
-        return precedent.isMovedTo(foreignKey) || (!precedent.hasDemand(foreignKey) && policy.isRankedBy(table, key));
+        return precedent.isMovedTo(foreignKey)
+                || (!precedent.hasDemand(foreignKey) && policy.rankings().isRankedBy(table, key));
     }
 
     /** The same for ranked rows, which go into an index either way. {@code ownKey} would spread them otherwise. */
     boolean moves(Instance ranked, List<Term> key, List<Term> ownKey) {
-        List<List<Long>> live = precedent.keysOfIndexes(Rows.of(ranked.atom()).innerId().outline());
+        List<List<Long>> live =
+                precedent.keysOfIndexes(Rows.of(ranked.atom()).innerId().outline());
         return live.contains(outlines(key)) || (!live.contains(outlines(ownKey)) && isRankedBy(ranked.atom(), key));
     }
 
@@ -335,7 +342,7 @@ public final class Blueprint implements LayoutContext {
     }
 
     boolean isRankedBy(Atom rows, List<Term> key) {
-        return policy.isRankedBy(rows, key);
+        return policy.rankings().isRankedBy(rows, key);
     }
 
     /** Reads an operand's rows, and its leaves, from an index that covers them. */
@@ -370,12 +377,14 @@ public final class Blueprint implements LayoutContext {
             Optional<Atom.Group> firstStage =
                     Optional.ofNullable(hindsight.firstStages().get(group.id()));
             firstStage.ifPresent(first -> groups(first).markAsFirstStageOf(group));
-            Optional<FactGrouping> facts = Optional.ofNullable(hindsight.factGroupings().get(group.id()));
+            Optional<FactGrouping> facts =
+                    Optional.ofNullable(hindsight.factGroupings().get(group.id()));
             facts.ifPresent(grouping -> grouping.key().ifPresent(key -> {
                 Atom.Group early = grouping.grouped().early();
                 groupKeys.putIfAbsent(early.id(), precedent.keyOf(early).orElse(key));
             }));
-            return new GroupDesign(this, group, firstStage, facts.map(FactGrouping::grouped), keyOf(group), placeholder());
+            return new GroupDesign(
+                    this, group, firstStage, facts.map(FactGrouping::grouped), keyOf(group), placeholder());
         });
     }
 
@@ -448,7 +457,11 @@ public final class Blueprint implements LayoutContext {
             case Atom.Group group -> List.of(scan(groups(group)));
             case Atom.Union union -> branches(union, columns);
             case Atom.Ranked ranked ->
-                List.of(layerOf(ranked).map(this::stacked).orElseGet(() -> passing(ranking(ranked))));
+                List.of(layerOf(ranked)
+                        .map(layer -> stacked(
+                                layer,
+                                RankBounds.onAStack(rows, rows.instances().getFirst())))
+                        .orElseGet(() -> passing(ranking(ranked))));
             case Atom.Sealed sealed ->
                 List.of(sealed.order().isPresent() ? passing(ordered(sealed, columns)) : stored(sealed, columns));
             case Atom.Full full ->
@@ -563,15 +576,29 @@ public final class Blueprint implements LayoutContext {
     /** A window that an earlier release stored stays as it is, and can be patched so. */
     private Optional<WindowLayer> layerOf(Atom.Ranked ranked) {
         return policy.allowsNewRankings()
-                ? WindowLayer.of(ranked, each -> precedent.hasRankingLike(each.id()))
+                ? WindowLayer.of(ranked, liveRankings()).filter(layer -> !ranked.isRowNumber() || gainsByAStack(layer))
                 : Optional.empty();
     }
 
-    private Tap stacked(WindowLayer layer) {
+    private WindowLayer.Live liveRankings() {
+        return new WindowLayer.Live(precedent::holds, precedent::hasRankingLike);
+    }
+
+    /**
+     * A ROW_NUMBER joins a stack that is there anyway. But a store of its own finds a partition's first rows without reading the rest, so
+     * it keeps that if no other rows are wanted, unless its partitions are as short as sessions.
+     */
+    private boolean gainsByAStack(WindowLayer layer) {
+        RankingSurvey graph = policy.rankings();
+        return (precedent.hasRankingLike(layer.storeId()) || graph.hasStack(layer.storeId(), liveRankings()))
+                && (layer.isBySession() || graph.isNumberedWhole(layer.window()));
+    }
+
+    private Tap stacked(WindowLayer layer, OptionalLong rankBound) {
         RowDesign store = ranking(layer.storeId(), layer.base(), true);
         return Tap.ofTerms(
                 new Input.Scan(store.shape().id()),
-                term -> new StackReader(layer, store, currentView).read(layer.flat(term)));
+                term -> new StackReader(layer, rankBound, store, currentView).read(layer.flat(term)));
     }
 
     private RowDesign ranking(Atom.Ranked ranked) {

@@ -1,6 +1,5 @@
 package dev.shunt.planner.layout;
 
-import java.util.function.Predicate;
 import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.Instance;
@@ -11,6 +10,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Decides which groups are fed from {@link GroupedFacts}. Deduplicated or windowed facts must be copied into an index before they can look
@@ -33,15 +33,19 @@ record FactGrouping(GroupedFacts grouped, Optional<GroupKey> key) {
                 .filter(snowflake -> !SnowflakeRoot.isScanned(snowflake.root()))
                 .flatMap(snowflake -> GroupedFacts.of(group, snowflake.root())
                         .filter(grouped -> isWanted(design, grouped, blueprint, precedent))
-                        .map(grouped -> new FactGrouping(grouped, besideALookup(design, grouped, snowflake, blueprint))));
+                        .map(grouped ->
+                                new FactGrouping(grouped, besideALookup(design, grouped, snowflake, blueprint))));
     }
 
     /** Live groups are kept or patched in the way that they are fed. New ones gain only if nothing else needs the index. */
-    private static boolean isWanted(GroupDesign design, GroupedFacts grouped, Blueprint blueprint, Precedent precedent) {
+    private static boolean isWanted(
+            GroupDesign design, GroupedFacts grouped, Blueprint blueprint, Precedent precedent) {
         Identity group = design.id();
         String view = precedent.ownerOf(group).orElse(design.view());
         Identity early = grouped.early().id();
-        List<Identity> live = precedent.groupsServing(view).stream().map(Precedent.LiveGroups::id).toList();
+        List<Identity> live = precedent.groupsServing(view).stream()
+                .map(Precedent.LiveGroups::id)
+                .toList();
         // An outline leaves lookups out, so the two may have the same one.
         Predicate<Identity> isLikeEarly = id -> id.outline() == early.outline() && id.fringe() == early.fringe();
         if (precedent.holds(group) || live.stream().anyMatch(id -> id.outline() == group.outline())) {
@@ -55,8 +59,9 @@ record FactGrouping(GroupedFacts grouped, Optional<GroupKey> key) {
                         .isEmpty()
                 && design.columns().stream()
                         .map(GroupDesign.Column::cell)
-                        .allMatch(cell -> grouped.feed(cell, design.key().terms()).isPresent()
-                                || grouped.ofLevel(cell).isPresent());
+                        .allMatch(
+                                cell -> grouped.feed(cell, design.key().terms()).isPresent()
+                                        || grouped.ofLevel(cell).isPresent());
     }
 
     /** For the groups, and for those behind their DISTINCTs that can share the facts' groups. */
@@ -64,7 +69,8 @@ record FactGrouping(GroupedFacts grouped, Optional<GroupKey> key) {
         var all = new HashMap<>(Map.of(design.id(), this));
         for (GroupDesign.Column column : design.columns()) {
             grouped.ofLevel(column.cell())
-                    .ifPresent(level -> all.put(column.cell().levels().getFirst().id(), new FactGrouping(level, key)));
+                    .ifPresent(
+                            level -> all.put(column.cell().levels().getFirst().id(), new FactGrouping(level, key)));
         }
         return all;
     }
@@ -80,8 +86,8 @@ record FactGrouping(GroupedFacts grouped, Optional<GroupKey> key) {
                 .filter(step -> step.key().size() == 1)
                 .map(step -> step.key().getFirst().given())
                 .filter(keys::contains)
-                .filter(given ->
-                        isCounted(given, design) || blueprint.isRankedBy(grouped.facts().atom(), List.of(given)))
+                .filter(given -> isCounted(given, design)
+                        || blueprint.isRankedBy(grouped.facts().atom(), List.of(given)))
                 .findFirst()
                 .map(given -> new GroupKey(
                         Lists.concatenate(

@@ -48,7 +48,12 @@ public final class GroupDesign implements Design {
     private Optional<Identity> secondStage = Optional.empty();
 
     GroupDesign(
-            Blueprint blueprint, Atom.Group group, Optional<Atom.Group> firstStage, Optional<GroupedFacts> groupedFacts, GroupKey key, StoreId placeholder) {
+            Blueprint blueprint,
+            Atom.Group group,
+            Optional<Atom.Group> firstStage,
+            Optional<GroupedFacts> groupedFacts,
+            GroupKey key,
+            StoreId placeholder) {
         this.blueprint = blueprint;
         this.group = group;
         this.firstStage = firstStage;

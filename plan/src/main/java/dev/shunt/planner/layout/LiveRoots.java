@@ -17,7 +17,7 @@ public record LiveRoots(Set<Origin> roots, Set<Pair> lookups, Set<Pair> fullJoin
     public record Origin(Set<Long> outlines) {
         static Origin of(Atom atom) {
             if (atom instanceof Atom.Ranked ranked
-                    && WindowLayer.of(ranked, _ -> false).orElse(null) instanceof WindowLayer layer) {
+                    && WindowLayer.of(ranked, WindowLayer.Live.NONE).orElse(null) instanceof WindowLayer layer) {
                 return new Origin(Set.of(atom.id().outline(), layer.storeId().outline()));
             }
             if (atom instanceof Atom.Table || atom instanceof Atom.Group || atom instanceof Atom.Ranked) {

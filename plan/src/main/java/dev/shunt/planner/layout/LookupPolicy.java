@@ -1,50 +1,30 @@
 package dev.shunt.planner.layout;
 
-import dev.shunt.planner.form.Terms;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.WindowStack;
-import dev.shunt.planner.form.Atom;
-import dev.shunt.planner.form.Identity;
-import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
-import dev.shunt.planner.form.Term;
 import dev.shunt.planner.normalize.GraphNormalizer;
-import java.util.ArrayDeque;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
-import java.util.stream.Collectors;
 
 /** What the whole graph says about which joins are lookups, and from where. No order of its views has a part in it. */
 public final class LookupPolicy {
-    private record Spread(Identity table, Set<Identity> columns) {
-        static Spread of(Atom table, List<Term> key) {
-            return new Spread(
-                    table.id(),
-                    key.stream()
-                            .map(term -> term instanceof Term.Leaf leaf
-                                    ? leaf.attribute().id()
-                                    : term.id())
-                            .collect(Collectors.toSet()));
-        }
-    }
 
-    private final ArrayDeque<Rows> unvisited;
-    private final Set<Identity> visited = new HashSet<>();
-    private final Set<Spread> found = new HashSet<>();
-
+    private final List<Rows> views;
     private final Optional<StoreId> clock;
     private final boolean allowsLookups;
     private final boolean allowsSpans;
     private final int featureLevel;
+
+    /** Null until it is asked for. */
+    private RankingSurvey rankings;
 
     /** {@code clock} is the table of the time, if the graph has one. */
     public LookupPolicy(
             List<Rows> views, Optional<StoreId> clock, boolean allowsLookups, boolean allowsSpans, int featureLevel) {
         this.allowsSpans = allowsSpans && featureLevel >= GraphNormalizer.SEEKING_LEVEL;
         this.featureLevel = featureLevel;
-        unvisited = new ArrayDeque<>(views);
+        this.views = views;
         this.clock = clock;
         this.allowsLookups = allowsLookups;
     }
@@ -72,30 +52,8 @@ public final class LookupPolicy {
         return featureLevel >= WindowStack.FEATURE_LEVEL;
     }
 
-    /** Whether some ranking or window keeps the atom's rows, spread by just these columns. */
-    boolean isRankedBy(Atom rows, List<Term> key) {
-        while (!unvisited.isEmpty()) {
-            unvisited.remove().instances().stream()
-                    .map(Instance::atom)
-                    .filter(atom -> visited.add(atom.id()))
-                    .forEach(this::visit);
-        }
-        return found.contains(Spread.of(rows, key));
-    }
-
-    private void visit(Atom atom) {
-        unvisited.addAll(JoinOrder.inputsOf(atom));
-        if (atom instanceof Atom.Ranked ranked) {
-            ranked.input().soleAtom().ifPresent(rows -> found.add(Spread.of(rows, ranked.partition())));
-            Set<Instance> partitioned = Terms.leaves(ranked.partition()).stream()
-                    .map(Term.Leaf::instance)
-                    .collect(Collectors.toSet());
-            if (partitioned.size() == 1 && partitioned.iterator().next().atom() instanceof Atom.Ranked facts) {
-                found.add(Spread.of(facts, ranked.partition()));
-            }
-            found.add(Spread.of(
-                    ranked,
-                    ranked.partition().stream().map(Instance.of(ranked)::passedOn).toList()));
-        }
+    RankingSurvey rankings() {
+        rankings = rankings == null ? new RankingSurvey(views) : rankings;
+        return rankings;
     }
 }

@@ -9,9 +9,15 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.WindowLayer;
 import dev.shunt.value.Type;
+import java.util.OptionalLong;
 
-/** Reads flat terms of a {@link WindowLayer}, and makes its store hold and compute what they need. */
-record StackReader(WindowLayer top, RowDesign store, String view) {
+/**
+ * Reads flat terms of a {@link WindowLayer}, and makes its store hold and compute what they need.
+ *
+ * @param rankBound present if the top layer is a ROW_NUMBER, and rows beyond this one are dropped. All of those then get the next
+ *     number, so that a write renumbers only so many
+ */
+record StackReader(WindowLayer top, OptionalLong rankBound, RowDesign store, String view) {
     /** A formula that the store is sorted by is not computed again. */
     Expression read(Term term) {
         if (term instanceof Term.Leaf leaf) {
@@ -36,8 +42,11 @@ record StackReader(WindowLayer top, RowDesign store, String view) {
 
     private Expression result(WindowLayer layer, Term.Leaf leaf, Type type) {
         Atom.Ranked.Call call = layer.callOf(leaf);
-        WindowCall shape = call.shape();
-        int peerKeys = layer.window().window().orElseThrow().peerKeys();
+        WindowCall shape = layer.inStoredOrder(
+                rankBound.isPresent() && layer.window().id().equals(top.window().id())
+                        ? call.shape().within(Frame.rows(Frame.Bound.at(-rankBound.getAsLong()), Frame.Bound.CURRENT))
+                        : call.shape());
+        int peerKeys = layer.window().asWindow().peerKeys();
         Frame frame = shape.frame();
         // Where the written order leaves no ties, each row is its only peer.
         if (peerKeys == layer.base().order().size()

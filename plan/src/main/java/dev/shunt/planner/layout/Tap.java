@@ -53,7 +53,8 @@ record Tap(
                 filter,
                 copies.equals(Expression.ONE)
                         ? more
-                        : new Expression.Call(dev.shunt.expression.Function.MULTIPLY, List.of(copies, more), Type.BIGINT),
+                        : new Expression.Call(
+                                dev.shunt.expression.Function.MULTIPLY, List.of(copies, more), Type.BIGINT),
                 leaves,
                 terms);
     }

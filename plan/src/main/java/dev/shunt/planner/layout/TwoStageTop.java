@@ -1,12 +1,10 @@
 package dev.shunt.planner.layout;
 
-import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom.Ranked;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
-import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
@@ -37,7 +35,8 @@ record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
         return Buckets.of(ranked.input())
                 .filter(_ -> hasFewPartitions(ranked, rows))
                 .flatMap(bucket -> BOUNDS.stream()
-                        .filter(bound -> isWithin(bound, rows))
+                        .filter(bound -> RankBounds.isWithin(
+                                bound, rows, rows.instances().getFirst()))
                         .findFirst()
                         .map(bound -> of(rows, ranked, bucket, bound)));
     }
@@ -48,14 +47,7 @@ record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
                 || (ranked.partition().stream()
                                 .map(term -> term.type().kind())
                                 .noneMatch(kind -> kind.integral() || kind == Type.Kind.UUID)
-                        && !isWithin(1, rows));
-    }
-
-    private static boolean isWithin(long bound, Rows rows) {
-        return !rows.conditions().isEmpty()
-                && TermLogic.implies(
-                        Terms.and(rows.conditions()),
-                        ranksWithin(bound, rows.instances().getFirst()));
+                        && !RankBounds.isWithin(1, rows, rows.instances().getFirst()));
     }
 
     private static TwoStageTop of(Rows rows, Ranked ranked, Term bucket, long bound) {
@@ -68,11 +60,9 @@ record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
                 bucket);
         Instance first = Instance.of(Ranked.of(ranked.input(), ranked.kind(), buckets, ranked.order()));
         Instance second = Instance.of(Ranked.of(
-                Rows.of(first.atom()).where(List.of(ranksWithin(bound, first))),
+                Rows.of(first.atom()).where(List.of(RankBounds.ranksWithin(bound, first))),
                 ranked.kind(),
-                Terms.sorted(ranked.partition().stream()
-                        .map(first::passedOn)
-                        .toList()),
+                Terms.sorted(ranked.partition().stream().map(first::passedOn).toList()),
                 ranked.order().stream()
                         .map(key -> new Ranked.Order(first.passedOn(key.value()), key.descending(), key.nullsFirst()))
                         .toList()));
@@ -85,10 +75,5 @@ record TwoStageTop(Rows rows, UnaryOperator<Term> restate) {
                 Rows.of(second.atom())
                         .where(rows.conditions().stream().map(restate).toList()),
                 restate);
-    }
-
-    private static Term ranksWithin(long bound, Instance ranking) {
-        return Terms.test(
-                Function.LESS_OR_EQUAL, ranking.leaf(new Attribute.Rank()), Terms.literal(bound, Type.BIGINT));
     }
 }

@@ -203,8 +203,10 @@ record OrderStatistics(Relation.Aggregate rest, Map<Integer, Percentile> percent
 
     /** For each key, the first value that is not NULL. */
     private static Relation first(Relation rows, List<Expression> keys, List<SortKey> order, Expression value) {
+        // Without a filter, the ranking can lie on the stack that has the rows.
+        boolean isNeverNull = value instanceof Expression.Call call && call.function() == Function.ARRAY;
         var ranked = new Relation.Rank(
-                new Relation.Filter(rows, Expressions.not(test(Function.IS_NULL, value))),
+                isNeverNull ? rows : new Relation.Filter(rows, Expressions.not(test(Function.IS_NULL, value))),
                 RankKind.ROW_NUMBER,
                 keys,
                 order);

@@ -15,6 +15,7 @@ import dev.shunt.planner.form.Substitution;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
+import dev.shunt.planner.form.WindowLayer;
 import dev.shunt.planner.normalize.RankingKeys.Key;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
@@ -24,7 +25,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** The normal form of ranks, windows, LIMIT and repeated rows. */
@@ -35,6 +38,10 @@ final class Rankings {
     Rankings(RankingLayouts layouts, Predicate<Identity> isStored) {
         this.layouts = layouts;
         this.isStored = isStored;
+    }
+
+    WindowLayer.Live live() {
+        return new WindowLayer.Live(isStored, id -> isStored.test(id.outlineAlone()));
     }
 
     /** Gives the input's columns, then the rank. */
@@ -50,7 +57,7 @@ final class Rankings {
 
     private NormalRelation ranked(NormalRelation input, RankKind kind, List<Term> partition, List<Order> order) {
         Atom.Ranked atom = kind == RankKind.ROW_NUMBER
-                ? numbered(input, partition, order, List.of())
+                ? besideItsInput(numbered(input, partition, order, List.of()), order)
                 : laidOut(input.rows(), kind, partition, order, List.of(), List.of());
         return extended(input, atom, List.of(new Attribute.Rank()));
     }
@@ -201,21 +208,40 @@ final class Rankings {
                         .toList());
     }
 
-    /** A stack's store is the same whatever its calls are. A window over another breaks ties as that does, so that the two can share one. */
+    /** A stack's store is the same whatever its calls are. */
     private Atom.Ranked forAStack(Atom.Ranked window, List<Term> partition, List<Order> order) {
         List<Term> ties =
                 window.order().stream().skip(order.size()).map(Order::value).toList();
-        Optional<List<Order>> ofLower = window.rankedInput()
-                .filter(Atom.Ranked::canBeStacked)
-                .map(lower -> lower.order().stream()
-                        .skip(lower.window().orElseThrow().peerKeys())
-                        .map(key -> new Order(Instance.of(lower).passedOn(key.value()), false, false))
-                        .toList())
-                .filter(keys ->
-                        keys.size() == ties.size() && keys.stream().allMatch(key -> ties.contains(key.value())));
-        return ofLower.map(keys ->
-                        Atom.Ranked.of(window.input(), window.kind(), partition, Lists.concatenate(order, keys)))
+        return withTiesOfLower(window, order)
+                .map(keys -> Atom.Ranked.of(window.input(), window.kind(), partition, keys))
                 .orElseGet(() -> laidOut(window.input(), window.kind(), partition, order, ties, List.of()));
+    }
+
+    private Atom.Ranked besideItsInput(Atom.Ranked numbered, List<Order> order) {
+        return withTiesOfLower(numbered, order)
+                .map(keys -> Atom.Ranked.of(numbered.input(), numbered.kind(), numbered.partition(), keys))
+                .filter(matched -> isStored.test(matched.id().outlineAlone())
+                        ? !isStored.test(numbered.id())
+                        : WindowLayer.of(matched, live())
+                                .filter(layer -> layer.below().isPresent() && !layer.yieldsTo(numbered, live()))
+                                .isPresent())
+                .orElse(numbered);
+    }
+
+    /** A window over another in the same order, or in the reverse, breaks ties to match, so that the two can share a store. */
+    private static Optional<List<Order>> withTiesOfLower(Atom.Ranked upper, List<Order> written) {
+        Set<Term> values = upper.order().stream().map(Order::value).collect(Collectors.toSet());
+        return upper.rankedInput().filter(Atom.Ranked::canBeStacked).stream()
+                .map(lower -> lower.order().stream()
+                        .map(key ->
+                                new Order(Instance.of(lower).passedOn(key.value()), key.descending(), key.nullsFirst()))
+                        .toList())
+                .filter(keys -> keys.size() == upper.order().size()
+                        && keys.stream().allMatch(key -> values.contains(key.value())))
+                .flatMap(keys ->
+                        Stream.of(keys, keys.stream().map(Order::reversed).toList()))
+                .filter(keys -> keys.subList(0, written.size()).equals(written))
+                .findFirst();
     }
 
     private static List<Atom.Ranked.Call> distinct(List<Atom.Ranked.Call> calls) {

@@ -17,14 +17,14 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.WindowLayer;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Predicate;
-import java.util.stream.Stream;
 
 /**
  * Groups that are runs of a window's rows, as sessions are. Their extremes and distinct counts would store a value for nearly every row. So
@@ -36,7 +36,7 @@ import java.util.stream.Stream;
  * </pre>
  *
  * <p>Safety: the layer is partitioned by the group's keys, so all rows of a group agree on whether it is long, and in a short one these frames
- * hold all of it. Every frame is bounded, so a write reads no more for a longer run.
+ * hold all of it. An extreme is also right if a group has several runs. Every frame is bounded, so a write reads no more for a longer run.
  */
 final class ShortRuns {
     /** A write to a large partition computes so many rows on either side. Most sessions are shorter. */
@@ -50,8 +50,10 @@ final class ShortRuns {
     private final Instance rows;
     private final List<Term> keys;
     private final List<Aggregation.Call> calls;
+    private final boolean runsAreGroups;
 
-    private ShortRuns(Atom.Ranked layer, List<Term> keys, List<Aggregation.Call> calls) {
+    private ShortRuns(Atom.Ranked layer, List<Term> keys, List<Aggregation.Call> calls, boolean runsAreGroups) {
+        this.runsAreGroups = runsAreGroups;
         this.layer = layer;
         this.keys = keys;
         this.calls = calls;
@@ -59,31 +61,68 @@ final class ShortRuns {
     }
 
     /** Empty if no aggregate would gain, or if the layer would need a store of its own. */
-    static Optional<ShortRuns> of(
-            Rows input, List<Term> keys, List<Aggregation.Call> calls, Predicate<Identity> isStored) {
+    static Optional<ShortRuns> of(Rows input, List<Term> keys, List<Aggregation.Call> calls, WindowLayer.Live live) {
         if (input.isFiltered()
                 || !(input.soleAtom().orElse(null) instanceof Atom.Ranked lower)
                 || !lower.canBeStacked()
-                || calls.stream().allMatch(call -> overRun(call).isEmpty())
+                || calls.stream().allMatch(call -> overRun(call, true).isEmpty())
                 || Dependencies.of(input, keys).fixesRow()) {
             return Optional.empty();
         }
+        return WindowLayer.of(lower, live)
+                .flatMap(below -> of(below, keys, keys, calls, live)
+                        .or(() -> runsBehind(keys, lower).flatMap(parts -> of(below, parts, keys, calls, live))));
+    }
+
+    /** The runs are the rows that agree in {@code partition}, which decides the keys. */
+    private static Optional<ShortRuns> of(
+            WindowLayer below,
+            List<Term> partition,
+            List<Term> keys,
+            List<Aggregation.Call> calls,
+            WindowLayer.Live live) {
+        boolean areGroups = partition.equals(keys);
         var needed = new LinkedHashMap<Identity, Atom.Ranked.Call>();
-        Stream.concat(Stream.of(NEIGHBOURS, PREVIOUS), calls.stream().flatMap(call -> overRun(call).stream()))
+        calls.stream()
+                .flatMap(call -> overRun(call, areGroups).stream())
                 .forEach(call -> needed.putIfAbsent(call.id(), call));
+        if (needed.isEmpty()) {
+            return Optional.empty();
+        }
+        Atom.Ranked lower = below.window();
         List<Order> order = lower.order().stream()
-                .map(key -> new Order(
-                        Instance.of(lower).passedOn(key.value()), key.descending(), key.nullsFirst()))
+                .map(key -> new Order(Instance.of(lower).passedOn(key.value()), key.descending(), key.nullsFirst()))
+                .map(key -> below.isReversed() ? key.reversed() : key)
                 .toList();
-        Atom.Ranked layer = Atom.Ranked.of(input, RankKind.ROW_NUMBER, keys, order)
-                .with(new Atom.Ranked.Window(lower.window().orElseThrow().peerKeys(), List.copyOf(needed.values())));
-        return WindowLayer.of(layer, each -> isStored.test(each.id().outlineAlone()))
+        Atom.Ranked layer = Atom.Ranked.of(Rows.of(lower), RankKind.ROW_NUMBER, partition, order)
+                .with(new Atom.Ranked.Window(
+                        lower.asWindow().peerKeys(),
+                        Lists.concatenate(List.of(NEIGHBOURS, PREVIOUS), List.copyOf(needed.values()))));
+        return WindowLayer.of(layer, live)
                 .filter(stacked -> !stacked.within().isEmpty())
-                .map(_ -> new ShortRuns(layer, keys, calls));
+                .map(_ -> new ShortRuns(layer, keys, calls, areGroups));
+    }
+
+    /** What a key such as {@code md5(user_id || '-' || session_no)} is made of. Several runs may then be one group. */
+    private static Optional<List<Term>> runsBehind(List<Term> keys, Atom.Ranked lower) {
+        var parts = new LinkedHashSet<Term>();
+        lower.partition().forEach(key -> parts.add(Instance.of(lower).passedOn(key)));
+        Terms.leaves(keys).stream().filter(ShortRuns::isResult).forEach(parts::add);
+        return parts.stream().allMatch(TermLogic::equalMeansSame)
+                        && keys.stream().allMatch(Dependencies.of(Rows.of(lower), List.copyOf(parts))::determines)
+                ? Optional.of(List.copyOf(parts))
+                : Optional.empty();
+    }
+
+    private static boolean isResult(Term.Leaf leaf) {
+        return leaf.attribute() instanceof Attribute.WindowResult
+                || (leaf.attribute() instanceof Attribute.Passed passed
+                        && passed.term() instanceof Term.Leaf inner
+                        && isResult(inner));
     }
 
     /** What the layer computes for an aggregate, if it gains by that. A window's result has no known scale, which the sums of a NUMERIC need. */
-    private static Optional<Atom.Ranked.Call> overRun(Aggregation.Call call) {
+    private static Optional<Atom.Ranked.Call> overRun(Aggregation.Call call, boolean runsAreGroups) {
         Term value = call.argument();
         if (call.percentile().isPresent()
                 || Terms.leaves(value).isEmpty()
@@ -96,7 +135,9 @@ final class ShortRuns {
                     case MIN -> call(WindowCall.Kind.MIN, value, 0, MOST_ROWS, value.type());
                     case MAX -> call(WindowCall.Kind.MAX, value, 0, MOST_ROWS, value.type());
                     case COUNT ->
-                        call.distinct() ? call(WindowCall.Kind.REPEATS, value, -MOST_ROWS, -1, Type.BOOLEAN) : null;
+                        call.distinct() && runsAreGroups
+                                ? call(WindowCall.Kind.REPEATS, value, -MOST_ROWS, -1, Type.BOOLEAN)
+                                : null;
                     case SUM, AVG, BOOL_AND, BOOL_OR -> null;
                 });
     }
@@ -131,7 +172,7 @@ final class ShortRuns {
     /** One aggregate over the layer's rows, or two counts that add up. */
     private List<Aggregation.Call> partsOf(Aggregation.Call call) {
         Term value = rows.passedOn(call.argument());
-        Optional<Term> ofRun = overRun(call).map(this::result);
+        Optional<Term> ofRun = overRun(call, runsAreGroups).map(this::result);
         if (ofRun.isEmpty()) {
             return List.of(call.over(value));
         }

@@ -326,7 +326,7 @@ final class ViewNormalizer {
     /** Groups that are stored with all their values stay so, for as long as they can be kept or patched. */
     private NormalRelation groupsOf(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
         ShortRuns.Grouping grouping = (input, by, all) -> sharedGroups.aggregate(view.name(), input, by, all);
-        return (stacks ? ShortRuns.of(rows, keys, calls, sharedGroups::isStored) : Optional.<ShortRuns>empty())
+        return (stacks ? ShortRuns.of(rows, keys, calls, rankings.live()) : Optional.<ShortRuns>empty())
                 .filter(_ -> !sharedGroups.resemblesStoredGroups(Aggregation.of(rows, keys, List.of())))
                 .map(runs -> runs.grouped(grouping))
                 .orElseGet(() -> grouping.of(rows, keys, calls));
