@@ -114,6 +114,9 @@ final class TextKernels {
             for (int row = 0; row < batch.size(); row++) {
                 if (texts.isNull(row)) {
                     results.endRowAsNull();
+                } else if (row > 0 && texts.isEqual(row, texts, row - 1)) {
+                    // As the events of a session are.
+                    results.repeatRow();
                 } else {
                     results.appendDigest(digest, texts, row);
                     results.endRow();

@@ -178,8 +178,10 @@ public final class JsonText {
         if (text.indexOf(0) >= 0) {
             throw new SqlException(SqlState.UNTRANSLATABLE_CHARACTER, "unsupported Unicode escape sequence");
         }
-        if (text.codePoints().anyMatch(character -> Character.getType(character) == Character.SURROGATE)) {
-            throw invalid();
+        for (int at = 0; at < text.length(); at += Character.charCount(text.codePointAt(at))) {
+            if (text.codePointAt(at) <= Character.MAX_SURROGATE && Character.isSurrogate(text.charAt(at))) {
+                throw invalid();
+            }
         }
         return text;
     }

@@ -1,5 +1,6 @@
 package dev.shunt.value;
 
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayDeque;
 import java.util.Arrays;
@@ -25,7 +26,7 @@ public final class Jsonb implements Datum {
     private static final int OBJECT = 8;
 
     private static final Comparator<String> SHORTER_FIRST = Comparator.<String>comparingInt(
-                    key -> key.getBytes(StandardCharsets.UTF_8).length)
+                    Jsonb::bytesOf)
             .thenComparing(Values::compare);
 
     /** The root node, or a {@link Packed} one. */
@@ -38,6 +39,15 @@ public final class Jsonb implements Datum {
     /** An object without members, which keeps its keys in PostgreSQL's order. */
     public static Map<String, Object> newObject() {
         return new TreeMap<>(SHORTER_FIRST);
+    }
+
+    private static int bytesOf(String key) {
+        for (int at = 0; at < key.length(); at++) {
+            if (key.charAt(at) > Byte.MAX_VALUE) {
+                return key.getBytes(StandardCharsets.UTF_8).length;
+            }
+        }
+        return key.length();
     }
 
     /** An array or an object stays in its bytes, as most are only carried along, or asked for a few members. */
@@ -81,25 +91,39 @@ public final class Jsonb implements Datum {
         return null;
     }
 
+    /** A key has no tag, and comes before each node of an object. So each open container needs its own count. */
     private static void skipNode(ByteReader in) {
-        int tag = in.peekByte();
-        if (tag == ARRAY || tag == OBJECT) {
-            walkStored(in, Jsonb::readOnlyCounts, _ -> {});
+        int tag = in.readByte();
+        if (tag != ARRAY && tag != OBJECT) {
+            skipScalar(tag, in);
             return;
         }
-        in.skip(1);
-        if (tag != NULL) {
-            RowCodec.skip(in);
+        var open = new LongArrayList();
+        long left = tag == OBJECT ? -RowCodec.readLong(in) : RowCodec.readLong(in);
+        while (left != 0 || !open.isEmpty()) {
+            if (left == 0) {
+                left = open.popLong();
+                continue;
+            }
+            // The members of an object are counted up to 0, and the elements of an array down.
+            if (left < 0) {
+                RowCodec.skip(in);
+            }
+            left -= Long.signum(left);
+            tag = in.readByte();
+            if (tag == ARRAY || tag == OBJECT) {
+                open.push(left);
+                left = tag == OBJECT ? -RowCodec.readLong(in) : RowCodec.readLong(in);
+            } else {
+                skipScalar(tag, in);
+            }
         }
     }
 
-    /** Only the sizes of arrays and objects are integers. */
-    private static Object readOnlyCounts(ByteReader in) {
-        if (RowCodec.nextForm(in) == LongForm.INTEGER) {
-            return RowCodec.readLong(in);
+    private static void skipScalar(int tag, ByteReader in) {
+        if (tag != NULL) {
+            RowCodec.skip(in);
         }
-        RowCodec.skip(in);
-        return null;
     }
 
     /** Unpacks nothing, so the visitor may be given an empty array or object for each real one. */
@@ -109,6 +133,11 @@ public final class Jsonb implements Datum {
         } else {
             JsonWalk.over(held, visitor);
         }
+    }
+
+    /** How many bytes it is stored in. */
+    public int storedLength() {
+        return storedBytes().length;
     }
 
     long heapBytes() {

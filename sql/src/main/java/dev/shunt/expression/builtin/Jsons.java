@@ -1,5 +1,6 @@
 package dev.shunt.expression.builtin;
 
+import dev.shunt.value.JsonMembers;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.JsonText;
 import dev.shunt.value.Jsonb;
@@ -64,6 +65,9 @@ public final class Jsons {
         if (!type.equals("object")) {
             return null;
         }
+        if (JsonMembers.canSearch((String) json)) {
+            return JsonMembers.find((String) json, (String) step).orElse(null);
+        }
         return JsonText.members((String) json).reversed().stream()
                 .filter(member -> member.key().equals(step))
                 .map(JsonText.Member::text)
@@ -90,6 +94,9 @@ public final class Jsons {
     public static String text(Object json) {
         if (json == null || typeOf(json).equals("null")) {
             return null;
+        }
+        if (json instanceof String text && text.startsWith("\"") && text.endsWith("\"") && JsonMembers.canSearch(text)) {
+            return text.substring(1, text.length() - 1);
         }
         return typeOf(json).equals("string")
                 ? (String) (json instanceof Jsonb binary ? binary : JsonText.parse((String) json)).node()

@@ -1,5 +1,9 @@
 package dev.shunt.expression.builtin;
 
+import java.util.Optional;
+import java.util.Arrays;
+import java.util.ArrayList;
+import java.util.List;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
@@ -18,6 +22,34 @@ public final class LikePattern {
     /** Code points, and the constants above. */
     private final int[] elements;
 
+    /** Null unless the pattern is short, and has no other wildcard than %. */
+    private final Pieces pieces;
+
+    /** What lies before, between and after the %s. */
+    public record Pieces(List<String> all) {
+        /** Whether the text between two places matches. */
+        public boolean match(String text, int from, int until) {
+            String first = all.getFirst();
+            String last = all.getLast();
+            if (all.size() == 1) {
+                return until - from == first.length() && text.startsWith(first, from);
+            }
+            int at = from + first.length();
+            int end = until - last.length();
+            if (at > end || !text.startsWith(first, from) || !text.startsWith(last, end)) {
+                return false;
+            }
+            for (int piece = 1; piece < all.size() - 1; piece++) {
+                int found = text.indexOf(all.get(piece), at, end);
+                if (found < 0) {
+                    return false;
+                }
+                at = found + all.get(piece).length();
+            }
+            return true;
+        }
+    }
+
     public LikePattern(String pattern) {
         int[] characters = charactersOf(pattern);
         IntStream.Builder parsed = IntStream.builder();
@@ -31,6 +63,24 @@ public final class LikePattern {
                     });
         }
         elements = parsed.build().toArray();
+        pieces = elements.length < Texts.LONG_SEARCH && Arrays.stream(elements).allMatch(each -> each >= ANY_TEXT)
+                ? piecesOf(elements)
+                : null;
+    }
+
+    private static Pieces piecesOf(int[] elements) {
+        var all = new ArrayList<String>();
+        for (int start = 0, at = 0; at <= elements.length; at++) {
+            if (at == elements.length || elements[at] == ANY_TEXT) {
+                all.add(new String(elements, start, at - start));
+                start = at + 1;
+            }
+        }
+        return new Pieces(all);
+    }
+
+    public Optional<Pieces> pieces() {
+        return Optional.ofNullable(pieces);
     }
 
     private static int[] charactersOf(String pattern) {
@@ -67,6 +117,9 @@ public final class LikePattern {
 
     /** After a mismatch only the latest % needs to take more, as it can absorb whatever an earlier one could. */
     public boolean matches(String text) {
+        if (pieces != null) {
+            return pieces.match(text, 0, text.length());
+        }
         int next = 0;
         int position = 0;
         int afterWildcard = -1;

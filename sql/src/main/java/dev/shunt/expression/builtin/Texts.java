@@ -15,7 +15,7 @@ public final class Texts {
     private static final int LONGEST_RESULT = 16 << 20;
 
     /** A search for less, or in a smaller set, ends within a second in the longest text. */
-    static final int LONG_SEARCH = 64;
+    public static final int LONG_SEARCH = 64;
 
     private Texts() {}
 

@@ -1,5 +1,10 @@
 package dev.shunt.expression.vector;
 
+import dev.shunt.expression.builtin.DatePattern;
+import dev.shunt.value.Type;
+import java.util.function.Predicate;
+import java.util.EnumSet;
+import java.util.Set;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
@@ -17,22 +22,47 @@ import java.util.List;
 
 /** Runs the row evaluator: once for each distinct value if it has just one input, else for each row. */
 final class RowByRow implements VectorEvaluator {
+    private static final Set<Function> PATTERNS = EnumSet.of(
+            Function.MATCHES,
+            Function.MATCHES_IGNORING_CASE,
+            Function.REGEXP_LIKE,
+            Function.REGEXP_MATCH,
+            Function.REGEXP_REPLACE,
+            Function.REGEXP_COUNT,
+            Function.REGEXP_SUBSTR,
+            Function.SUBSTRING_BY_PATTERN);
+
     private final List<VectorEvaluator> inputs;
-    private final Evaluator evaluator;
+    private final java.util.function.Function<Object[], Object> evaluator;
     private final VectorCompiler.Meter meter;
 
     /** The columns of {@code expression} are the inputs' results. */
     private RowByRow(Expression expression, List<VectorEvaluator> inputs, VectorCompiler.Meter meter) {
         this.inputs = inputs;
         this.meter = meter;
-        this.evaluator = Evaluator.lenient(expression);
+        Evaluator own = Evaluator.lenient(expression);
+        evaluator = inputs.size() == 1 && hasPart(expression, call -> PATTERNS.contains(call.function()))
+                ? new RecentResults(own)::evaluate
+                : own::evaluate;
     }
 
     /**
-     * For a function of one text column, the column's dictionary saves more than any kernel could. An ELEMENT's array is computed once for all its rows.
+     * For a function of one text column, the column's dictionary saves more than any kernel could. But a document is parsed once for all its members.
+     * An ELEMENT's array is computed once for all its rows.
      */
     static boolean isBestTakenWhole(Call call) {
-        return call.function() == Function.ELEMENT || (Expressions.columns(call).cardinality() == 1 && readsText(call));
+        return call.function() == Function.ELEMENT || (Expressions.columns(call).cardinality() == 1 && readsText(call)
+                        && call.arguments().stream().noneMatch(argument -> hasPart(argument, RowByRow::parsesJson)));
+    }
+
+    private static boolean parsesJson(Call call) {
+        return call.function() == Function.CAST
+                && (call.type().kind() == Type.Kind.JSON || call.type().kind() == Type.Kind.JSONB);
+    }
+
+    private static boolean hasPart(Expression expression, Predicate<Call> test) {
+        return expression instanceof Call call
+                && (test.test(call) || call.arguments().stream().anyMatch(argument -> hasPart(argument, test)));
     }
 
     private static boolean readsText(Expression part) {
@@ -72,10 +102,21 @@ final class RowByRow implements VectorEvaluator {
                 arguments.add(overInputs(inner, inputs, compiler));
             } else {
                 arguments.add(new Expression.Column(inputs.size(), argument.type()));
-                inputs.add(compiler.compile(argument));
+                inputs.add(compiler.compile(showsOnlyTheDay(call) ? dayOf(argument) : argument));
             }
         }
         return new Call(call.function(), arguments, call.type());
+    }
+
+    /** It then runs once for each day. */
+    private static boolean showsOnlyTheDay(Call call) {
+        return call.function() == Function.TO_CHAR
+                && call.argument(1) instanceof Expression.Constant(String pattern, Type _)
+                && !DatePattern.mayShowTime(pattern);
+    }
+
+    private static Expression dayOf(Expression moment) {
+        return new Call(Function.DATE_TRUNC, List.of(new Expression.Constant("day", Type.TEXT), moment), moment.type());
     }
 
     @Override
@@ -135,7 +176,7 @@ final class RowByRow implements VectorEvaluator {
 
     private Object resultFor(Object[] row, Batch batch) {
         Supervision.nextRow();
-        Object result = evaluator.evaluate(row);
+        Object result = evaluator.apply(row);
         long bytes = LongValues.bytesOf(result);
         Supervision.hold(bytes);
         batch.countLongResults(bytes);

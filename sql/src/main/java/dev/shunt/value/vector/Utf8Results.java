@@ -74,6 +74,12 @@ public final class Utf8Results {
         start = used;
     }
 
+    /** The last row's text once more. */
+    public void repeatRow() {
+        spans[rows] = spans[rows - 1];
+        rows++;
+    }
+
     public void endRowAsNull() {
         used = start;
         spans[rows++] = Utf8Vector.NULL;

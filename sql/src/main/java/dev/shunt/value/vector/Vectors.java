@@ -1,5 +1,6 @@
 package dev.shunt.value.vector;
 
+import dev.shunt.value.Jsonb;
 import dev.shunt.value.LongForm;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.RowCodec;
@@ -306,6 +307,7 @@ public final class Vectors {
 
             case BigDecimal numeric -> Numerics.isCompact(numeric) ? 40 : 100 + numeric.precision() / 2;
             case Long _, Double _, Boolean _ -> 24;
+            case Jsonb json -> 48L + json.storedLength();
             default -> 40L + RowCodec.encode(new Object[] {value}).length;
         };
     }

@@ -1,5 +1,7 @@
 package dev.shunt.expression.vector;
 
+import dev.shunt.value.JsonText;
+import dev.shunt.value.RowCodec;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
@@ -18,7 +20,7 @@ import java.util.stream.Stream;
 /** Prints the nanoseconds that some formulas take for a row, in batches and row by row. */
 final class KernelBenchmark {
     private static final int ROWS = Vector.MOST_ROWS;
-    private static final int BATCHES = 500;
+    private static final int BATCHES = 100;
     private static final List<String> FORMULAS = List.of(
             "round(m * (100 - i) * 0.01, 2)",
             "round(100 * m / nullif(n, 0), 1)",
@@ -28,7 +30,14 @@ final class KernelBenchmark {
             "extract(hour FROM ts) IN (7, 19)",
             "trunc(10800 * sqrt(l))::int",
             "'pgw02/' || l",
-            "md5(i || '-' || l)");
+            "md5(i || '-' || l)",
+            "CASE WHEN lower(t) LIKE '%ipad%' THEN 'tablet' WHEN t ILIKE '%mobi%' THEN 'phone' ELSE 'other' END",
+            "split_part(split_part(t, '?', 1), '/', 4)",
+            "substring(t FROM 'source=([a-z]+)')",
+            "to_char(ts, 'YYYY-MM')",
+            "o ->> 'locale'",
+            "w ->> 'locale'",
+            "(v::jsonb ->> 'plan') || (v::jsonb ->> 'locale')");
 
     private KernelBenchmark() {}
 
@@ -46,7 +55,7 @@ final class KernelBenchmark {
         var columns = new Vector[rows.getFirst().length];
         Arrays.setAll(
                 columns,
-                column -> Vectors.of(rows.stream().map(row -> row[column]).toArray(), ROWS));
+                column -> Vectors.encodedIfMany(Vectors.of(rows.stream().map(row -> row[column]).toArray(), ROWS), ROWS));
         VectorEvaluator inBatches = VectorEvaluator.of(formula);
         Evaluator byRow = Evaluator.lenient(formula);
         System.out.printf(
@@ -58,6 +67,8 @@ final class KernelBenchmark {
 
     /** The first columns of {@link SampleTable}, with ordinary values. */
     private static Object[] row(Random random) {
+        String document = """
+                {"plan": "pro", "value": %d, "test": {"name": "e1", "arm": "A"}, "item": "sku-17", "locale": "en-GB"}""".formatted(random.nextInt());
         return new Object[] {
             null,
             null,
@@ -68,10 +79,18 @@ final class KernelBenchmark {
             BigDecimal.valueOf(random.nextLong(100_000), 2),
             BigDecimal.valueOf(random.nextLong(10_000), 2),
             null,
+            "https://www.example.com/catalog/items?utm_source=mail&item=" + random.nextInt(),
+            document,
+            null,
+            new Timestamp(random.nextLong(1L << 42)),
             null,
             null,
             null,
-            new Timestamp(random.nextLong(1L << 50))
+            null,
+            null,
+            null,
+            RowCodec.decode(RowCodec.encode(new Object[] {JsonText.parse(document)}))[0],
+            document
         };
     }
 

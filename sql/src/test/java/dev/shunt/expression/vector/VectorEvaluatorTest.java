@@ -108,6 +108,9 @@ class VectorEvaluatorTest {
     void soDoTimesDoublesAndChoices() {
         Stream.of(
                         "z::date",
+                        "to_char(ts, 'YYYY-MM-DD Dy')",
+                        "to_char(z, 'DD HH24')",
+                        "(w::text::jsonb ->> 'b') || (w::text::json -> 'a' ->> 'b')",
                         "z::timestamp",
                         "d::timestamptz",
                         "z < ts",
@@ -181,7 +184,7 @@ class VectorEvaluatorTest {
 
     @Test
     void soDoFunctionsOfTextsInBytes() {
-        Object[] texts = {"@AZ[`az{ Éé\u00c1\u3041 Mixed", null, "", "x", "A".repeat(30)};
+        Object[] texts = {"@AZ[`az{ Éé\u00c1\u3041 Mixed", null, "", "x", "A".repeat(30), "é/x//😀é/", "x%x", "xx", "é"};
         var bytes = new VectorBuilder(texts.length);
         var encoded = new ByteReader(RowCodec.encode(texts), 1);
         Stream.of(texts).forEach(_ -> bytes.read(encoded));
@@ -196,6 +199,31 @@ class VectorEvaluatorTest {
                 "t || '!' || t",
                 "concat_ws('é', t, 7, t)",
                 "t = 'x'",
+                "t LIKE 'x'",
+                "t LIKE 'x%x'",
+                "t LIKE '%é%/%é%'",
+                "t LIKE '%\\%%'",
+                "t LIKE '_'",
+                "t ILIKE '%Éé%MIXED'",
+                "t NOT ILIKE 'a%'",
+                "length(t)",
+                "strpos(t, 'x')",
+                "strpos(t, '')",
+                "substr(t, 2)",
+                "substr(t, 6, 2)",
+                "substr(t, 0, 2)",
+                "substr(t, 1, -1)",
+                "left(t, 1)",
+                "left(t, 0)",
+                "split_part(t, '/', 1)",
+                "split_part(t, '/', 3)",
+                "split_part(t, 'é', 3)",
+                "split_part(t, '/', 9)",
+                "split_part(split_part(t, '//', 2), 'é', 1) || t",
+                "nullif(split_part(t, 'AA', 2), '')",
+                "CASE WHEN t LIKE '%x%' AND length(t) < 3 THEN 'few' WHEN t ILIKE 'a%' THEN left(t, 2) END",
+                "md5(left(t, 1))",
+                "substring(t FROM '(.)x')",
                 "lower(t) <> t")) {
             Expression expression = SampleTable.parse(sql);
             Vector results = VectorEvaluator.of(expression).evaluate(Batch.of(texts.length, _ -> column));
