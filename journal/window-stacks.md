@@ -73,7 +73,7 @@ A million rows under a running sum, the three steps of a session, and its groups
 - A call with an unbounded frame that is added in place has no folds yet, so the next write to each paged partition reads all of that, at 0.3 µs a row.
   `AddedFolds` therefore has the rows stored anew where partitions have over 3,000 rows on average, or a sampled one has over 65,536. That is a sample: a partition that
   is a small part of its shard can be missed.
-- Rows without a key, ranks, and windows that differ in their order or have a filter between them, keep a store each.
+- Rows without a key, ranks, and windows that differ in their order or have a filter between them, keep a store each. [`ROW_NUMBER` and the reverse order](more-on-a-stack.md) have since joined.
 
 ## Wrong guesses
 - **I expected a new threshold to be patched.** The first plans did patch the sessions, as the old and the new count share a `COALESCE`. That read 697,000 rows and wrote 161,000, where
