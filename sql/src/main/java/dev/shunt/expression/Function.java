@@ -185,7 +185,8 @@ public enum Function {
 
     CONCATENATE(TextFunctions.concatenate().grows().inBatches(TextKernels::concatenate)),
     /** The escape character is the backslash. {@link #LIKE_ESCAPE} converts a pattern that has another. */
-    LIKE(PatternFunctions.like("LIKE", "~~", pattern -> new LikePattern(pattern)::matches).inBatches(SearchKernels::like)),
+    LIKE(PatternFunctions.like("LIKE", "~~", pattern -> new LikePattern(pattern)::matches)
+            .inBatches(SearchKernels::like)),
     ILIKE(PatternFunctions.like("ILIKE", "~~*", LikePattern::ignoringCase).inBatches(SearchKernels::like)),
     LIKE_ESCAPE(function()
             .takes("text, text -> text")
@@ -219,7 +220,8 @@ public enum Function {
     INITCAP(TextFunctions.unary(Texts::capitalize)),
     LENGTH(function("char_length", "character_length")
             .takes("text -> int")
-            .by(o -> o.unary(Texts::length)).inBatches(SearchKernels::length)
+            .by(o -> o.unary(Texts::length))
+            .inBatches(SearchKernels::length)
             .neverFails()),
     OCTET_LENGTH(function()
             .takes("text -> int; bpchar -> int")
@@ -227,7 +229,8 @@ public enum Function {
             .neverFails()),
     SUBSTR(function()
             .takes("text, int -> text; text, int, int -> text")
-            .by(o -> o.withDefault(3, 1L << Integer.SIZE).ternary(Texts::substring)).inBatches(SearchKernels::substring)),
+            .by(o -> o.withDefault(3, 1L << Integer.SIZE).ternary(Texts::substring))
+            .inBatches(SearchKernels::substring)),
     SUBSTRING(TextFunctions.substring()),
     OVERLAY(function()
             .takes("text, text, int -> text; text, text, int, int -> text")
@@ -235,9 +238,14 @@ public enum Function {
     REPLACE(function().takes("text, text, text -> text").by(o -> o.ternary(Texts::replace))),
     STRPOS(function("position")
             .takes("text, text -> int")
-            .by(o -> o.binary(Texts::position)).inBatches(SearchKernels::position)
+            .by(o -> o.binary(Texts::position))
+            .inBatches(SearchKernels::position)
             .neverFails()),
-    LEFT(function().takes("text, int -> text").by(o -> o.binary(Texts::left)).inBatches(SearchKernels::left).neverFails()),
+    LEFT(function()
+            .takes("text, int -> text")
+            .by(o -> o.binary(Texts::left))
+            .inBatches(SearchKernels::left)
+            .neverFails()),
     RIGHT(function().takes("text, int -> text").by(o -> o.binary(Texts::right)).neverFails()),
     LPAD(TextFunctions.padding(Texts::padStart)),
     RPAD(TextFunctions.padding(Texts::padEnd)),
@@ -248,7 +256,8 @@ public enum Function {
     CONCAT_WS(TextFunctions.concatWithSeparator().grows().inBatches(TextKernels::join)),
     SPLIT_PART(function()
             .takes("text, text, int -> text")
-            .by(o -> o.ternary(Texts::splitPart)).inBatches(SearchKernels::splitPart)
+            .by(o -> o.ternary(Texts::splitPart))
+            .inBatches(SearchKernels::splitPart)
             .neverFailsFor(0)),
     STARTS_WITH(function()
             .symbols("^@")

@@ -25,9 +25,8 @@ public final class Jsonb implements Datum {
     private static final int ARRAY = 7;
     private static final int OBJECT = 8;
 
-    private static final Comparator<String> SHORTER_FIRST = Comparator.<String>comparingInt(
-                    Jsonb::bytesOf)
-            .thenComparing(Values::compare);
+    private static final Comparator<String> SHORTER_FIRST =
+            Comparator.<String>comparingInt(Jsonb::bytesOf).thenComparing(Values::compare);
 
     /** The root node, or a {@link Packed} one. */
     private final Object held;

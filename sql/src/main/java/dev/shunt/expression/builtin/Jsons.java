@@ -1,7 +1,7 @@
 package dev.shunt.expression.builtin;
 
-import dev.shunt.value.JsonMembers;
 import dev.shunt.value.ArrayValue;
+import dev.shunt.value.JsonMembers;
 import dev.shunt.value.JsonText;
 import dev.shunt.value.Jsonb;
 import dev.shunt.value.Real;
@@ -95,7 +95,10 @@ public final class Jsons {
         if (json == null || typeOf(json).equals("null")) {
             return null;
         }
-        if (json instanceof String text && text.startsWith("\"") && text.endsWith("\"") && JsonMembers.canSearch(text)) {
+        if (json instanceof String text
+                && text.startsWith("\"")
+                && text.endsWith("\"")
+                && JsonMembers.canSearch(text)) {
             return text.substring(1, text.length() - 1);
         }
         return typeOf(json).equals("string")

@@ -1,12 +1,12 @@
 package dev.shunt.expression.builtin;
 
-import java.util.Optional;
-import java.util.Arrays;
-import java.util.ArrayList;
-import java.util.List;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Optional;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 

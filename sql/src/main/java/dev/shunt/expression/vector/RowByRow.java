@@ -1,24 +1,24 @@
 package dev.shunt.expression.vector;
 
-import dev.shunt.expression.builtin.DatePattern;
-import dev.shunt.value.Type;
-import java.util.function.Predicate;
-import java.util.EnumSet;
-import java.util.Set;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.builtin.DatePattern;
 import dev.shunt.value.LongValues;
 import dev.shunt.value.Supervision;
+import dev.shunt.value.Type;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
+import java.util.function.Predicate;
 
 /** Runs the row evaluator: once for each distinct value if it has just one input, else for each row. */
 final class RowByRow implements VectorEvaluator {
@@ -51,7 +51,9 @@ final class RowByRow implements VectorEvaluator {
      * An ELEMENT's array is computed once for all its rows.
      */
     static boolean isBestTakenWhole(Call call) {
-        return call.function() == Function.ELEMENT || (Expressions.columns(call).cardinality() == 1 && readsText(call)
+        return call.function() == Function.ELEMENT
+                || (Expressions.columns(call).cardinality() == 1
+                        && readsText(call)
                         && call.arguments().stream().noneMatch(argument -> hasPart(argument, RowByRow::parsesJson)));
     }
 

@@ -1,27 +1,27 @@
 package dev.shunt.expression.vector;
 
+import static dev.shunt.expression.Function.AND;
+import static dev.shunt.expression.Function.CASE;
 import static dev.shunt.expression.Function.COALESCE;
 import static dev.shunt.expression.Function.CONCAT;
 import static dev.shunt.expression.Function.CONCATENATE;
 import static dev.shunt.expression.Function.CONCAT_WS;
 import static dev.shunt.expression.Function.EQUAL;
-import static dev.shunt.expression.Function.IS_NULL;
-import static dev.shunt.expression.Function.LIKE;
 import static dev.shunt.expression.Function.ILIKE;
-import static dev.shunt.expression.Function.LENGTH;
-import static dev.shunt.expression.Function.STRPOS;
-import static dev.shunt.expression.Function.SUBSTR;
+import static dev.shunt.expression.Function.IS_NULL;
 import static dev.shunt.expression.Function.LEFT;
-import static dev.shunt.expression.Function.SPLIT_PART;
-import static dev.shunt.expression.Function.AND;
-import static dev.shunt.expression.Function.OR;
-import static dev.shunt.expression.Function.CASE;
-import static dev.shunt.expression.Function.NULLIF;
+import static dev.shunt.expression.Function.LENGTH;
 import static dev.shunt.expression.Function.LESS;
+import static dev.shunt.expression.Function.LIKE;
 import static dev.shunt.expression.Function.LOWER;
 import static dev.shunt.expression.Function.MD5;
 import static dev.shunt.expression.Function.NOT;
 import static dev.shunt.expression.Function.NOT_EQUAL;
+import static dev.shunt.expression.Function.NULLIF;
+import static dev.shunt.expression.Function.OR;
+import static dev.shunt.expression.Function.SPLIT_PART;
+import static dev.shunt.expression.Function.STRPOS;
+import static dev.shunt.expression.Function.SUBSTR;
 import static dev.shunt.expression.Function.UPPER;
 
 import dev.shunt.expression.Evaluator;
@@ -52,8 +52,30 @@ import java.util.function.Supplier;
  */
 public final class VectorCompiler {
     /** Their kernels take texts as bytes. */
-    private static final Set<dev.shunt.expression.Function> OF_BYTES =
-            EnumSet.of(LOWER, UPPER, COALESCE, IS_NULL, NOT, CONCATENATE, CONCAT, CONCAT_WS, MD5, EQUAL, NOT_EQUAL, LIKE, ILIKE, LENGTH, STRPOS, SUBSTR, LEFT, SPLIT_PART, AND, OR, CASE, NULLIF, LESS);
+    private static final Set<dev.shunt.expression.Function> OF_BYTES = EnumSet.of(
+            LOWER,
+            UPPER,
+            COALESCE,
+            IS_NULL,
+            NOT,
+            CONCATENATE,
+            CONCAT,
+            CONCAT_WS,
+            MD5,
+            EQUAL,
+            NOT_EQUAL,
+            LIKE,
+            ILIKE,
+            LENGTH,
+            STRPOS,
+            SUBSTR,
+            LEFT,
+            SPLIT_PART,
+            AND,
+            OR,
+            CASE,
+            NULLIF,
+            LESS);
 
     /** Even with their kernels they are too dear to compute for rows that do not need them, and a long result can stop the work. */
     private static final Set<dev.shunt.expression.Function> MAKE_TEXT = EnumSet.of(CONCATENATE, CONCAT, CONCAT_WS, MD5);

@@ -1,11 +1,11 @@
 package dev.shunt.expression.vector;
 
-import dev.shunt.value.JsonText;
-import dev.shunt.value.RowCodec;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.SampleTable;
+import dev.shunt.value.JsonText;
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.Timestamp;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Batch;
@@ -55,7 +55,8 @@ final class KernelBenchmark {
         var columns = new Vector[rows.getFirst().length];
         Arrays.setAll(
                 columns,
-                column -> Vectors.encodedIfMany(Vectors.of(rows.stream().map(row -> row[column]).toArray(), ROWS), ROWS));
+                column -> Vectors.encodedIfMany(
+                        Vectors.of(rows.stream().map(row -> row[column]).toArray(), ROWS), ROWS));
         VectorEvaluator inBatches = VectorEvaluator.of(formula);
         Evaluator byRow = Evaluator.lenient(formula);
         System.out.printf(

@@ -184,7 +184,8 @@ class VectorEvaluatorTest {
 
     @Test
     void soDoFunctionsOfTextsInBytes() {
-        Object[] texts = {"@AZ[`az{ Éé\u00c1\u3041 Mixed", null, "", "x", "A".repeat(30), "é/x//😀é/", "x%x", "xx", "é"};
+        Object[] texts = {"@AZ[`az{ Éé\u00c1\u3041 Mixed", null, "", "x", "A".repeat(30), "é/x//😀é/", "x%x", "xx", "é"
+        };
         var bytes = new VectorBuilder(texts.length);
         var encoded = new ByteReader(RowCodec.encode(texts), 1);
         Stream.of(texts).forEach(_ -> bytes.read(encoded));
