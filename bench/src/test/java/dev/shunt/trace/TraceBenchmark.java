@@ -18,10 +18,13 @@ import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.HexFormat;
 import java.util.SplittableRandom;
 import java.util.function.LongSupplier;
 import java.util.function.LongUnaryOperator;
@@ -29,40 +32,44 @@ import java.util.stream.LongStream;
 
 /**
  * Times batches and traces on one thread, over rows of twelve columns of which two are text. The arguments are an empty folder, the
- * rows of the largest run, and a pattern for the names of the cases.
+ * rows of the largest run, and a pattern for the names of the cases. Properties set the {@code format}, a greater {@code width}, and the
+ * length of a {@code note} in the last column. The cold cases need Linux.
  */
 public final class TraceBenchmark {
-    private static final int WIDTH = 12;
+    private static final int WIDTH = Integer.getInteger("width", 12);
+    private static final int NOTE_BYTES = Integer.getInteger("note", 0);
     private static final int SPACING = 30;
     private static final Object[] STATUSES = {"created", "collected", "in transit", "delivered", "returned"};
     private static final BatchShape TABLE = new BatchShape(RowOrder.byKey(1), WIDTH, 1, new Combine.KeepLatest());
     private static final BatchShape INDEX =
             new BatchShape(RowOrder.byKey(1).thenByRow(WIDTH), WIDTH, 1, new Combine.AddWeights());
-    private static final BitSet ALL = BitSet.valueOf(new long[] {(1 << WIDTH) - 1});
+    private static final BitSet ALL = BitSet.valueOf(new long[] {(1L << WIDTH) - 1});
     private static final BitSet THREE = BitSet.valueOf(new long[] {0b11010});
 
     private final WorkContext work = WorkContext.ofNode(1L << 30, Sizes.STANDARD);
     private final SplittableRandom random = new SplittableRandom(1);
+    private final RunFormat format = RunFormat.valueOf(System.getProperty("format", "STRIPED"));
+    private final Path path;
     private final CheckedFiles files;
     private final int rows;
     private final String cases;
     private int fileCount;
 
-    private TraceBenchmark(CheckedFiles files, int rows, String cases) {
-        this.files = files;
+    private TraceBenchmark(Path path, int rows, String cases) {
+        this.path = path;
+        files = new CheckedFiles(new DiskFolder(path), _ -> {});
         this.rows = rows;
         this.cases = cases;
     }
 
     public static void main(String[] arguments) throws IOException {
-        var folder = new DiskFolder(Files.createDirectories(Path.of(arguments[0])));
-        var benchmark =
-                new TraceBenchmark(new CheckedFiles(folder, _ -> {}), Integer.parseInt(arguments[1]), arguments[2]);
+        Path path = Files.createDirectories(Path.of(arguments[0]));
+        var benchmark = new TraceBenchmark(path, Integer.parseInt(arguments[1]), arguments[2]);
         benchmark.batches();
         benchmark.traces("table", TABLE);
         benchmark.traces("index", INDEX);
         while (benchmark.fileCount > 0) {
-            folder.delete("run-" + --benchmark.fileCount);
+            benchmark.files.folder().delete("run-" + --benchmark.fileCount);
         }
     }
 
@@ -90,6 +97,9 @@ public final class TraceBenchmark {
     }
 
     private void traces(String name, BatchShape shape) {
+        if (!cases.startsWith(name) && !cases.startsWith(".")) {
+            return;
+        }
         Trace one = Trace.empty(shape).attach(write(shape, new BatchCursor() {
             private long next;
 
@@ -108,24 +118,80 @@ public final class TraceBenchmark {
                 "%s: %.1f bytes a row%n", name, (double) one.runs().getFirst().bytes() / rows);
         reads(name + ", 1 run", one);
         reads(name + ", 7 runs", seven);
+        if (cases.contains("equal")) {
+            Trace equal = Trace.empty(shape);
+            for (int run = 0; run < 16; run++) {
+                Trace added = Trace.empty(shape).insert(rowsOf(someIds(rows / 64), 1), work);
+                equal = equal.attach(write(shape, added.withTombstones(ALL, work)));
+            }
+            reads(name + ", 16 equal runs", equal);
+        }
     }
 
     private void reads(String name, Trace trace) {
         time(name + ", probe 3 columns", () -> lookUp(trace, someIds(200), THREE));
-        time(name + ", probe 12 columns", () -> lookUp(trace, someIds(200), ALL));
+        time(name + ", probe all columns", () -> lookUp(trace, someIds(200), ALL));
         time(name + ", probe 5 keys at a time", () -> lookUp(trace, someIds(5), THREE));
         time(name + ", probe absent keys", () -> lookUp(trace, map(someIds(200), id -> id + 1), THREE));
         time(name + ", probe neighbours", () -> lookUp(trace, neighbours(random.nextInt(rows)), THREE));
         time(name + ", scan 3 columns", () -> count(trace.scan(PositionRange.ALL, THREE, work)));
-        time(name + ", scan 12 columns", () -> count(trace.scan(PositionRange.ALL, ALL, work)));
-        time(name + ", merge", () -> {
-            var writer = new RunWriter(trace.shape(), work.sizes(), (_, _, _) -> {});
-            BatchCursor merged = trace.merge(trace.runs(), work);
-            for (WeightedBatch batch = merged.next(); batch != null; batch = merged.next()) {
-                writer.add(batch);
-            }
-            return writer.finish().rows();
-        });
+        time(name + ", scan all columns", () -> count(trace.scan(PositionRange.ALL, ALL, work)));
+        time(name + ", merge", () -> merge(trace));
+        timeCold(
+                name + ", cold, probe 1 key",
+                () -> LongStream.range(0, 100)
+                        .map(_ -> lookUp(trace, someIds(1), ALL))
+                        .sum());
+        timeCold(name + ", cold, probe 1000 keys", () -> lookUp(trace, someIds(1000), ALL));
+        timeCold(name + ", cold, scan 3 columns", () -> count(trace.scan(PositionRange.ALL, THREE, work)));
+        timeCold(name + ", cold, merge", () -> merge(trace));
+    }
+
+    private long merge(Trace trace) {
+        var writer = new RunWriter(trace.shape(), work.sizes(), format, (_, _, _) -> {});
+        BatchCursor merged = trace.merge(trace.runs(), work);
+        for (WeightedBatch batch = merged.next(); batch != null; batch = merged.next()) {
+            writer.add(batch);
+        }
+        return writer.finish().rows();
+    }
+
+    /** Prints the median of three rounds, each with the index on the heap and no file in the page cache. */
+    private void timeCold(String name, LongSupplier piece) {
+        var rounds = new double[3];
+        long bytes = 0;
+        for (int round = 0; round < rounds.length && name.matches(cases); round++) {
+            var _ = piece.getAsLong();
+            CheckedFiles.run(name, this::dropFromPageCache);
+            long before = CheckedFiles.call(name, TraceBenchmark::bytesFromDisk);
+            long start = System.nanoTime();
+            long count = piece.getAsLong();
+            rounds[round] = (double) (System.nanoTime() - start) / count;
+            bytes = (CheckedFiles.call(name, TraceBenchmark::bytesFromDisk) - before) / count;
+        }
+        Arrays.sort(rounds);
+        if (name.matches(cases)) {
+            System.out.printf("%-42s %7.1f ns, %d bytes%n", name, rounds[1], bytes);
+        }
+    }
+
+    private void dropFromPageCache() throws IOException {
+        for (String file : files.folder().names()) {
+            files.folder().sync(file);
+            // That unmaps it.
+            files.folder().rename(file, file);
+            new ProcessBuilder("dd", "if=" + path.resolve(file), "iflag=nocache", "count=0")
+                    .start()
+                    .onExit()
+                    .join();
+        }
+    }
+
+    private static long bytesFromDisk() throws IOException {
+        return Files.readAllLines(Path.of("/proc/self/io")).stream()
+                .filter(line -> line.startsWith("read_bytes: "))
+                .mapToLong(line -> Long.parseLong(line.substring(line.indexOf(' ') + 1)))
+                .sum();
     }
 
     private long lookUp(Trace trace, long[] ids, BitSet columns) {
@@ -142,26 +208,26 @@ public final class TraceBenchmark {
         return count;
     }
 
-    /** Prints the median of five rounds. The piece of work returns how many rows or keys it took. */
+    /** Prints the processor time of the best round, as others may use the machine. The piece of work returns how many rows or keys it took. */
     private void time(String name, LongSupplier piece) {
         if (!name.matches(cases)) {
             return;
         }
-        var rounds = new double[5];
-        for (int round = 0; round < rounds.length; round++) {
-            long start = System.nanoTime();
+        ThreadMXBean clock = ManagementFactory.getThreadMXBean();
+        double best = Double.MAX_VALUE;
+        for (int round = 0; round < 12; round++) {
+            long start = clock.getCurrentThreadCpuTime();
             long count = 0;
-            while (System.nanoTime() - start < 200_000_000) {
+            while (clock.getCurrentThreadCpuTime() - start < 100_000_000) {
                 count += piece.getAsLong();
             }
-            rounds[round] = (double) (System.nanoTime() - start) / count;
+            best = Math.min(best, (double) (clock.getCurrentThreadCpuTime() - start) / count);
         }
-        Arrays.sort(rounds);
-        System.out.printf("%-42s %7.1f ns%n", name, rounds[2]);
+        System.out.printf("%-42s %7.1f ns%n", name, best);
     }
 
     private Run write(BatchShape shape, BatchCursor batches) {
-        var file = new RunFileWriter(new NewFile(files, "run-" + fileCount++, false, () -> {}));
+        var file = new RunFileWriter(new NewFile(files, "run-" + fileCount++, false, () -> {}), format);
         file.begin(shape, work);
         for (WeightedBatch batch = batches.next(); batch != null; batch = batches.next()) {
             file.add(batch);
@@ -186,6 +252,12 @@ public final class TraceBenchmark {
         return changed;
     }
 
+    private static String noteOf(long id) {
+        var bytes = new byte[NOTE_BYTES / 2];
+        new SplittableRandom(id).nextBytes(bytes);
+        return HexFormat.of().formatHex(bytes);
+    }
+
     private static WeightedBatch rowsOf(long[] ids, long weight) {
         var columns = new Vector[WIDTH];
         columns[0] = new Vector.Longs(LongForm.INTEGER, ids, null);
@@ -197,9 +269,13 @@ public final class TraceBenchmark {
         columns[2] = Vectors.of(
                 Arrays.stream(ids).mapToObj(id -> "TRK" + (1_000_000_000 + id)).toArray(), ids.length);
         for (int column = 3; column < WIDTH; column++) {
-            int bits = 3 * column - 6;
+            int bits = 3 * (column % 9) + 3;
             columns[column] = new Vector.Longs(
                     LongForm.INTEGER, map(ids, id -> new SplittableRandom(id + bits).nextLong(1L << bits)), null);
+        }
+        if (NOTE_BYTES > 0) {
+            columns[WIDTH - 1] = Vectors.of(
+                    Arrays.stream(ids).mapToObj(TraceBenchmark::noteOf).toArray(), ids.length);
         }
         return new WeightedBatch(columns, map(ids, _ -> weight), ids.length);
     }

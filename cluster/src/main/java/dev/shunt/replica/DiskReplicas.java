@@ -18,6 +18,7 @@ import dev.shunt.storage.state.StateResources;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -70,9 +71,16 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
      * Opens and verifies whatever the folder holds before it returns.
      *
      * @param heapBudgetBytes for the runs that all led shards and their snapshots have on the heap
+     * @param format for the runs that are written now
      * @param threads how many cores may be busy with writing and merging files
      */
-    public DiskReplicas(Path folder, Transport transport, long heapBudgetBytes, Sizes sizes, int threads) {
+    public DiskReplicas(
+            Path folder,
+            Transport transport,
+            long heapBudgetBytes,
+            Sizes sizes,
+            Supplier<RunFormat> format,
+            int threads) {
         this.folder = folder.toAbsolutePath().normalize();
         this.heapBudgetBytes = heapBudgetBytes;
         smallMerges = Executors.newFixedThreadPool(Math.ceilDiv(threads, 4), Urgency.BULK.daemons("merge-small-"));
@@ -80,6 +88,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         try {
             resources = new Resources(
                     new StateResources(sizes, smallMerges, largeMerges, this::freeDiskBytes),
+                    format,
                     new Scratch(this.folder.resolve("scratch")),
                     executor,
                     () -> beforeDeleting.run());

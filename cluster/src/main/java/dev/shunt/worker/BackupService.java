@@ -11,6 +11,7 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.replica.files.Disk;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.Run;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.trace.RunSummary;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
@@ -132,13 +133,15 @@ final class BackupService {
         try (var file = new FileOutputStream(temporary.toFile())) {
             var out = new BufferedOutputStream(
                     new DigestOutputStream(new FlushedAsItGrows(file, BACKUP_DISK), digest), 128 << 10);
-            summary = run.writeTo((bytes, offset, length) -> {
-                try {
-                    out.write(bytes, offset, length);
-                } catch (IOException e) {
-                    throw new UncheckedIOException(e);
-                }
-            });
+            summary = run.writeTo(
+                    (bytes, offset, length) -> {
+                        try {
+                            out.write(bytes, offset, length);
+                        } catch (IOException e) {
+                            throw new UncheckedIOException(e);
+                        }
+                    },
+                    RunFormat.WHOLE_BLOCKS);
             out.flush();
             file.getFD().sync();
         }

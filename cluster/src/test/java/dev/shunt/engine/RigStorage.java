@@ -8,6 +8,7 @@ import dev.shunt.storage.ShardState;
 import dev.shunt.storage.memory.MemoryState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.trace.RunFormat;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -60,8 +61,13 @@ interface RigStorage extends AutoCloseable {
         }
 
         OnDisk(Path folder, int shards, long heapBytes) {
-            this.replicas =
-                    new DiskReplicas(folder, new LocalNetwork().join(new NodeId(0)), heapBytes, Sizes.STANDARD, 2);
+            this.replicas = new DiskReplicas(
+                    folder,
+                    new LocalNetwork().join(new NodeId(0)),
+                    heapBytes,
+                    Sizes.STANDARD,
+                    () -> RunFormat.STRIPED,
+                    2);
             this.shards = IntStream.range(0, shards).mapToObj(ShardId::new).toList();
         }
 

@@ -11,6 +11,7 @@ import dev.shunt.storage.CheckpointId;
 import dev.shunt.storage.ShardState;
 import dev.shunt.testing.Batches;
 import dev.shunt.topology.NodeId;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.trace.Space;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -77,7 +78,13 @@ class CrashTest {
     }
 
     private static DiskReplicas open(Path folder, LocalNetwork network, NodeId node) {
-        return new DiskReplicas(folder.resolve(node.toString()), network.join(node), 1 << 20, Sizes.STANDARD, 2);
+        return new DiskReplicas(
+                folder.resolve(node.toString()),
+                network.join(node),
+                1 << 20,
+                Sizes.STANDARD,
+                () -> RunFormat.STRIPED,
+                2);
     }
 
     /** Checkpoint N has space N, a fork of the one before with all its values changed; an even one also has a buffer. */

@@ -18,6 +18,7 @@ import dev.shunt.testing.Switchboard;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import dev.shunt.trace.Run;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.transport.NettyTransport;
@@ -400,8 +401,10 @@ class ReplicationTest {
         UUID cluster = UUID.randomUUID();
         try (var first = new NettyTransport(A, peers, "127.0.0.1", cluster);
                 var second = new NettyTransport(B, peers, "127.0.0.1", cluster);
-                var leader = new DiskReplicas(folder.resolve("leader"), first, 1 << 26, Sizes.STANDARD, 2);
-                var follower = new DiskReplicas(folder.resolve("follower"), second, 1 << 26, Sizes.STANDARD, 2)) {
+                var leader = new DiskReplicas(
+                        folder.resolve("leader"), first, 1 << 26, Sizes.STANDARD, () -> RunFormat.STRIPED, 2);
+                var follower = new DiskReplicas(
+                        folder.resolve("follower"), second, 1 << 26, Sizes.STANDARD, () -> RunFormat.STRIPED, 2)) {
             first.start();
             second.start();
             rig.state = leader.lead(SHARD, CheckpointId.ORIGIN).join();

@@ -19,6 +19,7 @@ import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.Run;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
@@ -79,7 +80,10 @@ final class Rig implements AutoCloseable {
     }
 
     void start(NodeId node) {
-        nodes.put(node, new DiskReplicas(folder(node), network.join(node), heapBudget, Sizes.STANDARD, 2));
+        nodes.put(
+                node,
+                new DiskReplicas(
+                        folder(node), network.join(node), heapBudget, Sizes.STANDARD, () -> RunFormat.STRIPED, 2));
     }
 
     void stop(NodeId node) {

@@ -14,6 +14,7 @@ import dev.shunt.testing.RandomSizes;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.RandomTrace;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
@@ -88,7 +89,8 @@ class StateModelTest {
     }
 
     private void open() {
-        replicas = new DiskReplicas(folder, new LocalNetwork().join(new NodeId(0)), 1 << 20, work.sizes(), 2);
+        replicas = new DiskReplicas(
+                folder, new LocalNetwork().join(new NodeId(0)), 1 << 20, work.sizes(), () -> RunFormat.STRIPED, 2);
         newGeneration();
     }
 

@@ -169,6 +169,15 @@ public record RowOrder(List<Part> parts) {
         return RowSorter.refine(rows, this, ranks, width);
     }
 
+    /** How many of its first parts are {@link Key}s. They are cheap to sort by. */
+    public int leadingKeys() {
+        int width = 0;
+        while (width < parts.size() && parts.get(width) instanceof Key) {
+            width++;
+        }
+        return width;
+    }
+
     /** Those that a position is made of. */
     public BitSet columns() {
         return columns(parts.size());

@@ -2,6 +2,7 @@ package dev.shunt.trace;
 
 import dev.shunt.value.Supervision;
 import dev.shunt.work.WorkContext;
+import java.util.BitSet;
 
 /**
  * Holds the blocks that one step of a cursor reads from files. They are copied here before they are checked, so the bytes that pass the
@@ -20,14 +21,23 @@ final class BlockBuffer {
     /** Only a long row makes a block this large. */
     private static final int LONG_BLOCK_BYTES = 128 << 10;
 
+    /** They are fetched with a block. Any other can still be read, at the price of a further access. */
+    final BitSet columns;
+
     private final WorkContext.Reservation memory;
     private byte[] bytes;
     private int used;
     private long needed;
     private long charged;
 
+    /** For a reader of little but keys. */
     BlockBuffer(WorkContext work) {
+        this(work, new BitSet());
+    }
+
+    BlockBuffer(WorkContext work, BitSet columns) {
         memory = work.newReservation();
+        this.columns = columns;
     }
 
     /** Ends a step. A cursor that is abandoned between steps thus holds no memory. */

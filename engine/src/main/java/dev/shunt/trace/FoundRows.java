@@ -3,7 +3,6 @@ package dev.shunt.trace;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
 import dev.shunt.batch.Ranks;
-import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
@@ -137,7 +136,7 @@ final class FoundRows {
 
     /** Decodes, in one pass over the blocks, all that adding them up will need. */
     void decodeWithKeys(BitSet wanted) {
-        BitSet columns = shape.order().columns(leadingKeys());
+        BitSet columns = shape.order().columns(shape.order().leadingKeys());
         columns.or(wanted);
         var _ = decode(columns);
     }
@@ -165,21 +164,11 @@ final class FoundRows {
 
     /** Sorts them, and adds them up. */
     BatchShape.Combined sum(BitSet wanted) {
-        int width = leadingKeys();
+        int width = shape.order().leadingKeys();
         var columns = (BitSet) wanted.clone();
         columns.set(shape.width() - shape.totals(), shape.width());
         decodeWithKeys(columns);
         return sum(decode(columns), refine(shape.order().rank(width, new WeightedBatch(decoded, null, size)), width));
-    }
-
-    /** How many there are. They are cheap to sort by. */
-    private int leadingKeys() {
-        List<RowOrder.Part> parts = shape.order().parts();
-        int width = 0;
-        while (width < parts.size() && parts.get(width) instanceof RowOrder.Key) {
-            width++;
-        }
-        return width;
     }
 
     /** Adds up what {@link #decode} gave, by the ranks of the whole positions. */

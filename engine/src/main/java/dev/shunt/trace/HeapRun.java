@@ -88,8 +88,8 @@ final class HeapRun extends Run {
     }
 
     @Override
-    public RunSummary writeTo(RunWriter.Output output) {
-        var writer = new RunWriter(shape, sizes, output);
+    public RunSummary writeTo(RunWriter.Output output, RunFormat format) {
+        var writer = new RunWriter(shape, sizes, format, output);
         writer.add(batch);
         return writer.finish();
     }

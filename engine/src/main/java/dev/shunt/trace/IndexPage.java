@@ -4,84 +4,136 @@ import dev.shunt.value.ByteReader;
 import dev.shunt.value.ByteWriter;
 
 /**
- * Where the blocks of one {@link RunSegment} lie, and their fences: about 40 bytes of the heap for each. Its methods take a block's number in the run,
- * but its fences count from the segment's first.
+ * Where the blocks of one {@link RunSegment} lie, and their fences: about 20 bytes of the heap for each, and 12 for each of its parts. Its methods
+ * take a block's number in the run, but its fences count from the segment's first.
  *
- * <p>It is stored as the number of blocks and the first's offset; each one's length, checksum and rows; and the fences.
+ * <p>It is stored as the number of blocks and the first's offset; its {@link Stripes}; for each block its parts and its rows; and the fences. A part is
+ * its distance from the last of its stripe, its length and its checksum. {@link RunFormat#WHOLE_BLOCKS} has neither the stripes nor the distances.
  */
 final class IndexPage {
-    private static final int OFFSET = 0;
-    private static final int LENGTH_AND_CHECKSUM = 1;
-    private static final int ROWS_BEFORE = 2;
-    private static final int FIELDS = 3;
+    private static final int OFFSET = 1;
+    private static final int LENGTH = 2;
+    private static final int CHECKSUM = 3;
+    private static final int FIELDS_OF_A_PART = 3;
 
     final int firstBlock;
     final int untilBlock;
+    final Stripes stripes;
     final Fences fences;
+    private final long firstOffset;
+    private final long firstRow;
+    private final int fieldsOfBlock;
 
-    /** A block's fields lie together, so that a probe misses the cache once. */
-    private final long[] blocks;
+    /** For each block the rows before it, and then its parts. They lie together, so that a probe misses the cache once. */
+    private final int[] fields;
 
-    IndexPage(byte[] written, int firstBlock, long rowsBefore) {
+    /** The high halves of the offsets, at the same places. Null unless the segment is longer than 4 GiB. */
+    private int[] highOffsets;
+
+    IndexPage(byte[] written, RunFormat format, int firstBlock, long rowsBefore) {
         var in = new ByteReader(written);
         int count = in.readVarInt();
         this.firstBlock = firstBlock;
         untilBlock = firstBlock + count;
-        blocks = new long[FIELDS * count];
-        long offset = in.readVarLong();
-        long rows = rowsBefore;
-        for (int at = 0; at < blocks.length; at += FIELDS) {
-            int length = in.readVarInt();
-            blocks[at + OFFSET] = offset;
-            blocks[at + LENGTH_AND_CHECKSUM] = (long) in.readInt() << Integer.SIZE | length;
-            blocks[at + ROWS_BEFORE] = rows;
-            offset += length;
-            rows += in.readVarInt();
+        firstOffset = in.readVarLong();
+        firstRow = rowsBefore;
+        boolean striped = format == RunFormat.STRIPED;
+        stripes = striped ? Stripes.read(in) : Stripes.ONE;
+        fieldsOfBlock = 1 + FIELDS_OF_A_PART * stripes.count();
+        fields = new int[fieldsOfBlock * count + 1];
+        var ends = new long[stripes.count()];
+        for (int block = 0; block < fields.length - 1; block += fieldsOfBlock) {
+            for (int stripe = 0, at = block; stripe < ends.length; stripe++, at += FIELDS_OF_A_PART) {
+                long offset = ends[stripe] + (striped ? in.readVarLong() : 0);
+                setOffset(at + OFFSET, offset);
+                fields[at + LENGTH] = in.readVarInt();
+                fields[at + CHECKSUM] = in.readInt();
+                ends[stripe] = offset + fields[at + LENGTH];
+            }
+            fields[block + fieldsOfBlock] = fields[block] + in.readVarInt();
         }
         fences = Fences.read(in, written, count);
     }
 
+    private void setOffset(int at, long offset) {
+        fields[at] = (int) offset;
+        if (offset >>> Integer.SIZE != 0) {
+            highOffsets = highOffsets == null ? new int[fields.length] : highOffsets;
+            highOffsets[at] = (int) (offset >>> Integer.SIZE);
+        }
+    }
+
     int heapBytes() {
-        return Long.BYTES * blocks.length + fences.heapBytes();
+        return Integer.BYTES * fields.length + fences.heapBytes();
     }
 
-    Extent block(int block) {
-        int at = FIELDS * (block - firstBlock);
-        long both = blocks[at + LENGTH_AND_CHECKSUM];
-        return new Extent(blocks[at + OFFSET], (int) both, (int) (both >>> Integer.SIZE));
+    private int placeOf(int block, int stripe) {
+        return fieldsOfBlock * (block - firstBlock) + FIELDS_OF_A_PART * stripe;
     }
 
+    long offset(int block, int stripe) {
+        int at = placeOf(block, stripe) + OFFSET;
+        return firstOffset
+                + Integer.toUnsignedLong(fields[at])
+                + (highOffsets == null ? 0 : (long) highOffsets[at] << Integer.SIZE);
+    }
+
+    int length(int block, int stripe) {
+        return fields[placeOf(block, stripe) + LENGTH];
+    }
+
+    /** Of all its parts. */
+    int length(int block) {
+        int length = 0;
+        for (int stripe = 0; stripe < stripes.count(); stripe++) {
+            length += length(block, stripe);
+        }
+        return length;
+    }
+
+    Extent part(int block, int stripe) {
+        return new Extent(offset(block, stripe), length(block, stripe), fields[placeOf(block, stripe) + CHECKSUM]);
+    }
+
+    /** The block may be one past its last. */
     long rowsBefore(int block) {
-        return blocks[FIELDS * (block - firstBlock) + ROWS_BEFORE];
+        return firstRow + fields[placeOf(block, 0)];
     }
 
     static final class Builder {
-        private final long offset;
+        private final RunFormat format;
+        private final long firstOffset;
+        private final Stripes stripes;
+        private final long[] ends;
         private final ByteWriter entries = new ByteWriter();
-        private final Fences.Builder fences = new Fences.Builder();
         private int count;
-        private long rows;
 
-        Builder(long offset) {
-            this.offset = offset;
+        Builder(RunFormat format, long firstOffset, Stripes stripes) {
+            this.format = format;
+            this.firstOffset = firstOffset;
+            this.stripes = stripes;
+            ends = new long[stripes.count()];
         }
 
-        void add(Extent block, int blockRows, byte[] fence, int fenceLength) {
-            block.writeLengthAndChecksum(entries);
-            entries.writeVarLong(blockRows);
-            fences.add(fence, fenceLength);
+        void add(Extent[] parts, int rows) {
+            for (int stripe = 0; stripe < parts.length; stripe++) {
+                long offset = parts[stripe].offset() - firstOffset;
+                if (format == RunFormat.STRIPED) {
+                    entries.writeVarLong(offset - ends[stripe]);
+                }
+                parts[stripe].writeLengthAndChecksum(entries);
+                ends[stripe] = offset + parts[stripe].length();
+            }
+            entries.writeVarLong(rows);
             count++;
-            rows += blockRows;
         }
 
-        long rows() {
-            return rows;
-        }
-
-        void write(byte[] end, int endLength, ByteWriter out) {
-            fences.add(end, endLength);
+        void write(Fences.Builder fences, ByteWriter out) {
             out.writeVarLong(count);
-            out.writeVarLong(offset);
+            out.writeVarLong(firstOffset);
+            if (format == RunFormat.STRIPED) {
+                stripes.write(out);
+            }
             out.writeBytes(entries.array(), 0, entries.size());
             fences.write(out);
         }

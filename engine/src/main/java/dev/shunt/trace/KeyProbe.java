@@ -4,6 +4,7 @@ import dev.shunt.batch.Combine;
 import dev.shunt.batch.Keys;
 import it.unimi.dsi.fastutil.ints.IntArrays;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
 
@@ -28,6 +29,7 @@ final class KeyProbe {
     private int[] keyOfRow;
     private int size;
     private int untilKey;
+    private int askedUntil;
 
     private final BitSet cutShort = new BitSet(0);
 
@@ -68,6 +70,7 @@ final class KeyProbe {
     /** The rows of at most {@code mostRows} keys. It stops short at a key whose rows would be too many, which may be the first. */
     FoundRows find(int from, int until) {
 
+        readAhead(from);
         cutShort.clear();
         pieces = new ArrayList<>();
         rows = new int[until - from];
@@ -98,6 +101,27 @@ final class KeyProbe {
         }
         var found = new FoundRows(trace.shape(), pieces, rows);
         return untilKey == until ? found : withoutLaterKeys(found);
+    }
+
+    /** Asks the disk for the blocks of many keys in all cold runs at once, so that their waits overlap. */
+    private void readAhead(int from) {
+        int first = Math.max(from, askedUntil);
+        int until = Math.min(keys.size(), from + candidates.indexes.length);
+        if (2 * (until - first) < until - from) {
+            return;
+        }
+        for (Run run : trace.runs()) {
+            if (run.isCold()) {
+                askedUntil = until;
+                candidates.count = until - first;
+                Arrays.setAll(candidates.indexes, place -> first + place);
+                run.narrow(trace.shape().order(), candidates);
+                int[] blocks = Arrays.stream(candidates.blocks, 0, candidates.count)
+                        .distinct()
+                        .toArray();
+                run.readAhead(blocks, buffer.columns);
+            }
+        }
     }
 
     /** The first key whose rows were not found. */

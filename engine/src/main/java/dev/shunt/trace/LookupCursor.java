@@ -52,7 +52,7 @@ final class LookupCursor implements KeyedCursor {
         this.work = work;
         batchRows = work.sizes().batchRows();
         window = batchRows;
-        buffer = new BlockBuffer(work);
+        buffer = new BlockBuffer(work, trace.needed(columns));
         int spare = trace.runs().size() == 1 ? 0 : Math.min(SPARE_ROWS, NO_LIMIT - limit);
         // Spare rows are not given, so a step can find more than a batch.
         int mostRows = batchRows + batchRows * spare / Math.max(1, limit);

@@ -4,16 +4,23 @@ import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.value.vector.PackedColumns;
 import dev.shunt.work.WorkFailure;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
 import java.util.function.IntFunction;
 
 /**
- * A run as a {@link RunWriter} packed it: blocks of {@link PackedColumns}, a Bloom filter and an {@link IndexPage} after every few hundred, and a {@link RunIndex}.
+ * A run as a {@link RunWriter} packed it: blocks of {@link PackedColumns}, a Bloom filter, an {@link IndexPage} and {@link Zones} after every few hundred, and a {@link RunIndex}.
  * Each of those is checked against its checksum every time that it is read, so damage never passes for an absent key.
  */
 public abstract class PackedRun extends Run {
     private static final int MOST_BYTES_FETCHED = 96 << 10;
+
+    private static final int MOST_BYTES_AHEAD = 4 << 20;
 
     private final RunSummary summary;
 
@@ -34,6 +41,9 @@ public abstract class PackedRun extends Run {
         }
     }
 
+    /** Starts to bring such parts from the disk, and does not wait for them. */
+    protected void willRead(long[] offsets, int[] lengths, int count) {}
+
     protected abstract WorkFailure damage(long offset);
 
     @Override
@@ -52,14 +62,21 @@ public abstract class PackedRun extends Run {
     }
 
     @Override
-    public RunSummary writeTo(RunWriter.Output output) {
+    public RunSummary writeTo(RunWriter.Output output, RunFormat format) {
         for (RunSegment segment : index().segments) {
             IndexPage page = segment.page(this);
+            var parts = new ArrayList<>(List.of(segment.storedFilter, segment.storedPage, segment.storedZones));
             for (int block = page.firstBlock; block < page.untilBlock; block++) {
-                copy(page.block(block), output);
+                for (int stripe = 0; stripe < page.stripes.count(); stripe++) {
+                    parts.add(page.part(block, stripe));
+                }
             }
-            copy(segment.storedFilter, output);
-            copy(segment.storedPage, output);
+            parts.removeIf(part -> part.length() == 0);
+            parts.sort(Comparator.comparingLong(Extent::offset));
+            long start = parts.getFirst().offset();
+            int ahead = (int) Math.min(parts.getLast().end() - start, MOST_BYTES_AHEAD);
+            willRead(new long[] {start}, new int[] {ahead}, 1);
+            parts.forEach(part -> copy(part, output));
         }
         copy(summary.index(), output);
         return summary;
@@ -75,24 +92,28 @@ public abstract class PackedRun extends Run {
         return bytes;
     }
 
-    private void readChecked(Extent extent, byte[] into, int at) {
+    void readChecked(Extent extent, byte[] into, int at) {
         read(extent.offset(), into, at, extent.length());
         check(extent, into, at);
     }
 
-    private void check(Extent extent, byte[] into, int at) {
+    void check(Extent extent, byte[] into, int at) {
         if (Extent.checksum(into, at, extent.length()) != extent.checksum()) {
             throw damage(extent.offset());
         }
     }
 
-    private RunIndex index() {
+    RunIndex index() {
         RunIndex index = loaded;
         if (index == null) {
             index = new RunIndex(readChecked(summary.index()));
             loaded = index;
         }
         return index;
+    }
+
+    RunFormat format() {
+        return index().format;
     }
 
     private IndexPage pageOf(int block) {
@@ -124,44 +145,42 @@ public abstract class PackedRun extends Run {
 
     @Override
     RunBlock block(int block, BlockBuffer buffer) {
-        RunIndex index = index();
-        Extent extent = pageOf(block).block(block);
-        int at = buffer.allocate(extent.length());
-        readChecked(extent, buffer.array(), at);
-        return blockAt(index, extent, buffer.array(), at);
-    }
-
-    private RunBlock blockAt(RunIndex index, Extent extent, byte[] bytes, int at) {
-        var columns = new PackedColumns(bytes, at, index.commonValues);
-        return new RunBlock(this, columns, columns.rows(), index.width, extent.length());
+        var only = new RunBlock[1];
+        blocks(new int[] {block}, 1, buffer, only);
+        return only[0];
     }
 
     @Override
     int blocks(int[] indexes, int count, BlockBuffer buffer, RunBlock[] into) {
-        RunIndex index = index();
-        var offsets = new long[count];
-        var lengths = new int[count];
-        var extents = new Extent[count];
-        IndexPage page = pageOf(indexes[0]);
-        for (int place = 0; place < count; place++) {
-            page = indexes[place] < page.untilBlock ? page : pageOf(indexes[place]);
-            extents[place] = page.block(indexes[place]);
-            offsets[place] = extents[place].offset();
-            lengths[place] = extents[place].length();
-        }
+        IndexPage[] pages = pagesOf(indexes, count);
         int taken = 1;
-        int bytes = lengths[0];
-        while (taken < count && lengths[taken] <= MOST_BYTES_FETCHED - bytes) {
-            bytes += lengths[taken++];
+        int bytes = pages[0].length(indexes[0]);
+        while (taken < count && pages[taken].length(indexes[taken]) <= MOST_BYTES_FETCHED - bytes) {
+            bytes += pages[taken].length(indexes[taken++]);
         }
-        int at = buffer.allocate(bytes);
-        read(offsets, lengths, taken, buffer.array(), at);
-        for (int block = 0; block < taken; at += lengths[block++]) {
-            Extent extent = extents[block];
-            check(extent, buffer.array(), at);
-            into[block] = blockAt(index, extent, buffer.array(), at);
-        }
+        int at = buffer.allocate(bytes + Long.BYTES);
+        new BlockFetch(indexes, pages, taken, buffer.columns).read(this, buffer.array(), at, bytes, into);
         return taken;
+    }
+
+    private IndexPage[] pagesOf(int[] blocks, int count) {
+        var pages = new IndexPage[count];
+        for (int place = 0; place < count; place++) {
+            pages[place] =
+                    place > 0 && blocks[place] < pages[place - 1].untilBlock ? pages[place - 1] : pageOf(blocks[place]);
+        }
+        return pages;
+    }
+
+    @Override
+    void readAhead(int[] indexes, BitSet columns) {
+        var fetch = new BlockFetch(indexes, pagesOf(indexes, indexes.length), indexes.length, columns);
+        willRead(fetch.offsets, fetch.lengths, fetch.stretches);
+    }
+
+    @Override
+    Screen screen(int block, ValueBounds bounds) {
+        return index().segmentOf(block).screen(this, index(), bounds);
     }
 
     @Override
@@ -186,8 +205,14 @@ public abstract class PackedRun extends Run {
     }
 
     private IntFunction<byte[]> firstPositions(RowOrder order, IndexPage page) {
-        return block -> order.position(
-                new PackedColumns(readChecked(page.block(page.firstBlock + block)), 0, index().commonValues), 0);
+        return block -> {
+            int[] index = {page.firstBlock + block};
+            int length = page.length(index[0]);
+            var only = new RunBlock[1];
+            new BlockFetch(index, new IndexPage[] {page}, 1, new BitSet())
+                    .read(this, new byte[length + Long.BYTES], 0, length, only);
+            return order.position(only[0].columns(), 0);
+        };
     }
 
     @Override

@@ -39,8 +39,8 @@ final class RangeCursor implements BatchCursor {
     /** Null once all has been read. */
     private EncodedKeys start;
 
-    /** For each of many runs, a position before which it has no more rows, or null. Runs that follow each other then cost a step nothing. */
-    private final byte[][] nextPositions;
+    /** One for each run, from the first step on. */
+    private RunScan[] scans;
 
     private ValueBounds bounds = ValueBounds.NONE;
 
@@ -56,10 +56,7 @@ final class RangeCursor implements BatchCursor {
         this.columns = columns;
         this.work = work;
         order = trace.shape().order();
-        buffer = new BlockBuffer(work);
-        nextPositions = trace.runs().size() > work.sizes().mergedRuns()
-                ? new byte[trace.runs().size()][]
-                : null;
+        buffer = new BlockBuffer(work, trace.needed(columns));
         start = EncodedKeys.of(range.start());
         end = range.upperBound().map(EncodedKeys::of).orElse(null);
         stepRows = Math.min(firstRows, work.sizes().batchRows());
@@ -106,6 +103,7 @@ final class RangeCursor implements BatchCursor {
             return true;
         }
         start = stop.position();
+        scans = null;
         // The wanted rows may be few and far between.
         stepRows = Math.min(stepRows, FIRST_ROWS);
         return stop.mayBeWanted();
@@ -120,73 +118,25 @@ final class RangeCursor implements BatchCursor {
                         BYTES_OF_LEAST_SHARES
                                 / FoundRows.bytesOfRow(trace.shape(), columns)
                                 / trace.runs().size());
+        if (scans == null) {
+            scans = new RunScan[trace.runs().size()];
+            Arrays.setAll(scans, place -> new RunScan(place, trace.runs().get(place), order, end, buffer));
+        }
         EncodedKeys bound = end;
         int beyondBound = 0;
-        for (int place = 0; place < trace.runs().size(); place++) {
-            Run run = trace.runs().get(place);
-            if (!beginsBeyond(place, bound) && run.mayOverlap(start, bound)) {
-                // Shares leave some slack, so that the sum seldom has to be cut in two.
-                long share = run.rows() == stored
-                        ? stepRows
-                        : Math.max(leastShare, 15L * stepRows * run.rows() / stored / 16);
-                int before = pieces.size();
-                EncodedKeys stop = take(place, (int) share, bound, pieces);
-                bound = stop == null ? bound : stop;
-                beyondBound = stop == null ? beyondBound : before;
-            }
+        for (int place = 0; place < scans.length; place++) {
+            long rows = trace.runs().get(place).rows();
+            // Shares leave some slack, so that the sum seldom has to be cut in two.
+            long share = rows == stored ? stepRows : Math.max(leastShare, 15L * stepRows * rows / stored / 16);
+            EncodedKeys stop = scans[place].take((int) share, start, bound, scratch);
+            bound = stop == null ? bound : stop;
+            beyondBound = stop == null ? beyondBound : place;
         }
-        for (int index = beyondBound - 1; index >= 0; index--) {
-            FoundRows.Piece piece = pieces.get(index);
-            int until = piece.block().ceiling(order, piece.from(), piece.until(), bound, scratch);
-            if (until == piece.from()) {
-                pieces.remove(index);
-            } else {
-                pieces.set(index, new FoundRows.Piece(piece.run(), piece.block(), piece.from(), until));
-            }
+        for (int place = 0; place < scans.length; place++) {
+            scans[place].give(place < beyondBound ? bound : null, scratch, pieces);
         }
         start = bound == null || bound.equals(end) ? null : bound;
         return pieces;
-    }
-
-    private boolean beginsBeyond(int place, EncodedKeys bound) {
-        return nextPositions != null
-                && nextPositions[place] != null
-                && bound != null
-                && Arrays.compareUnsigned(nextPositions[place], bound.get(0)) >= 0;
-    }
-
-    /** Takes up to so many of a run's rows before a bound. If it has more there, returns the position of the next. */
-    private EncodedKeys take(int place, int most, EncodedKeys bound, List<FoundRows.Piece> pieces) {
-        Run run = trace.runs().get(place);
-        int first = run.blockOf(order, start);
-        int last = bound == null ? run.blockCount() - 1 : run.blockOf(order, bound);
-        int left = most;
-        long bytes = 0;
-        for (int index = first; index <= last; index++) {
-            RunBlock block = run.block(index, buffer);
-            int from = index == first ? block.ceiling(order, 0, block.rows(), start, scratch) : 0;
-            int until = index < last || bound == null
-                    ? block.rows()
-                    : block.ceiling(order, from, block.rows(), bound, scratch);
-            int count =
-                    Math.min(until - from, bytes >= BlockBuffer.STEP_BYTES ? 0 : Math.min(left, block.rowsOfStep()));
-            if (count > 0) {
-                pieces.add(new FoundRows.Piece(place, block, from, from + count));
-            }
-            if (from + count < until) {
-                return EncodedKeys.of(order.position(block.columns(), from + count));
-            }
-            if (nextPositions != null
-                    && left == most
-                    && from == until
-                    && until < block.rows()
-                    && block.rowsOfStep() >= stepRows) {
-                nextPositions[place] = order.position(block.columns(), until);
-            }
-            left -= count;
-            bytes += block.bytesOf(count);
-        }
-        return null;
     }
 
     private WeightedBatch sum(FoundRows found) {

@@ -44,8 +44,8 @@ public abstract class Run {
         return List.of(this);
     }
 
-    /** Writes it in the form that a {@link PackedRun} reads. */
-    public abstract RunSummary writeTo(RunWriter.Output output);
+    /** Writes it in the form that a {@link PackedRun} reads. One that has been written before keeps its format. */
+    public abstract RunSummary writeTo(RunWriter.Output output, RunFormat format);
 
     /** How many rows were read only to find that newer runs retract this one's. Merging it with those would have saved that. */
     public long wastedReads() {
@@ -80,6 +80,14 @@ public abstract class Run {
     int blocks(int[] indexes, int count, BlockBuffer buffer, RunBlock[] into) {
         into[0] = block(indexes[0], buffer);
         return 1;
+    }
+
+    /** Starts to bring some columns of these blocks, which ascend, from the disk. */
+    void readAhead(int[] indexes, BitSet columns) {}
+
+    /** Whether reads of its blocks have lately had to wait for the disk. */
+    protected boolean isCold() {
+        return false;
     }
 
     /** For some blocks from this one on. */

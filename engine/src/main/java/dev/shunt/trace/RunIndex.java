@@ -7,12 +7,17 @@ import dev.shunt.value.RowCodec;
 import dev.shunt.value.vector.ColumnPacker;
 
 /**
- * The upper level of a {@link PackedRun}'s index, and all of it that stays on the heap: about 200 bytes for each {@link IndexPage}.
+ * The upper level of a {@link PackedRun}'s index, and all of it that stays on the heap: about 200 bytes for each {@link IndexPage}, and a few for each column.
  *
  * <p>It is stored as the run's width, the width of its keys, its number of blocks, and the logarithm of the blocks in a page; for each page
  * its rows, where its filter starts, and the length and checksum of that and of itself; the fence of each page's first block; and each column's common values.
+ * {@link RunFormat#STRIPED} begins with a mark, and adds to each page the length and checksum of its {@link Zones}, and its {@link ValueRanges}.
  */
 final class RunIndex {
+    /** It is too large for a width, so a release that does not know it fails, and reads no wrong rows. */
+    private static final long MARK_OF_STRIPES = 1L << Integer.SIZE;
+
+    final RunFormat format;
     final int width;
     final int keyWidth;
     final int blockCount;
@@ -26,7 +31,10 @@ final class RunIndex {
 
     RunIndex(byte[] written) {
         var in = new ByteReader(written);
-        width = in.readVarInt();
+        long first = in.readVarLong();
+        format = first == MARK_OF_STRIPES ? RunFormat.STRIPED : RunFormat.WHOLE_BLOCKS;
+        boolean striped = format == RunFormat.STRIPED;
+        width = striped ? in.readVarInt() : Math.toIntExact(first);
         keyWidth = in.readVarInt();
         blockCount = in.readVarInt();
         pageBits = in.readVarInt();
@@ -36,8 +44,10 @@ final class RunIndex {
             long before = rows;
             rows += in.readVarLong();
             var filter = new Extent(in.readVarLong(), in.readVarInt(), in.readInt());
-            var page = new Extent(filter.offset() + filter.length(), in.readVarInt(), in.readInt());
-            segments[segment] = new RunSegment(segment << pageBits, before, filter, page);
+            var page = new Extent(filter.end(), in.readVarInt(), in.readInt());
+            Extent zones = striped ? new Extent(page.end(), in.readVarInt(), in.readInt()) : Extent.NONE;
+            byte[] ranges = in.readBytes(striped ? in.readVarInt() : 0);
+            segments[segment] = new RunSegment(segment << pageBits, before, filter, page, zones, ranges);
         }
         fences = Fences.read(in, written, segments.length);
         commonValues = new Object[width][];
@@ -50,45 +60,56 @@ final class RunIndex {
         return segments[block >>> pageBits];
     }
 
+    /** The block after a segment's last. */
+    int endOf(RunSegment segment) {
+        return Math.min(blockCount, segment.firstBlock + (1 << pageBits));
+    }
+
     static final class Builder {
+        private final RunFormat format;
         private final int pageBits;
         private final ByteWriter entries = new ByteWriter();
         private final Fences.Builder fences = new Fences.Builder();
-        private IndexPage.Builder page;
         private int blockCount;
 
-        Builder(int mostBlocksInPage) {
+        Builder(RunFormat format, int mostBlocksInPage) {
+            this.format = format;
             pageBits = Integer.numberOfTrailingZeros(Integer.highestOneBit(mostBlocksInPage));
         }
 
-        void addBlock(Extent extent, int rows, byte[] fence, int fenceLength) {
-            if (page == null) {
-                page = new IndexPage.Builder(extent.offset());
+        void addBlock(byte[] fence, int fenceLength) {
+            if (isPageFull()) {
                 fences.add(fence, fenceLength);
             }
-            page.add(extent, rows, fence, fenceLength);
             blockCount++;
         }
 
+        /** Whether the next block starts a page. */
         boolean isPageFull() {
-            return page != null && blockCount % (1 << pageBits) == 0;
+            return blockCount % (1 << pageBits) == 0;
         }
 
-        /** @param end the next block's fence, or else the run's last position */
-        void writePage(byte[] end, int endLength, ByteWriter out) {
-            page.write(end, endLength, out);
-        }
-
-        /** For the page that has just been written. */
-        void endSegment(Extent filter, Extent written) {
-            entries.writeVarLong(page.rows());
-            entries.writeVarLong(filter.offset());
-            filter.writeLengthAndChecksum(entries);
-            written.writeLengthAndChecksum(entries);
-            page = null;
+        void addSegment(SegmentWriter.Written segment) {
+            entries.writeVarLong(segment.rows());
+            entries.writeVarLong(segment.filter().offset());
+            segment.filter().writeLengthAndChecksum(entries);
+            segment.page().writeLengthAndChecksum(entries);
+            if (format == RunFormat.STRIPED) {
+                segment.zones().writeLengthAndChecksum(entries);
+                var ranges = new ByteWriter();
+                // The many small runs of a node would keep them on the heap for little.
+                if (blockCount >= 1 << pageBits) {
+                    segment.ranges().write(ranges);
+                }
+                entries.writeVarLong(ranges.size());
+                entries.writeBytes(ranges.array(), 0, ranges.size());
+            }
         }
 
         void write(BatchShape shape, ByteWriter lastPosition, ColumnPacker packer, ByteWriter out) {
+            if (format == RunFormat.STRIPED) {
+                out.writeVarLong(MARK_OF_STRIPES);
+            }
             fences.add(lastPosition.array(), lastPosition.size());
             out.writeVarLong(shape.width());
             out.writeVarLong(shape.keyWidth());

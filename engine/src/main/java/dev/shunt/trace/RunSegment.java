@@ -1,7 +1,10 @@
 package dev.shunt.trace;
 
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.memory.MemoryPool;
 import dev.shunt.memory.NodeShare;
+import dev.shunt.value.ByteReader;
+import java.util.BitSet;
 
 /** A few hundred neighbouring blocks of a run, with their filter and their {@link IndexPage}. Those two are on the heap only while a cache has room. */
 final class RunSegment {
@@ -19,13 +22,26 @@ final class RunSegment {
     final long rowsBefore;
     final Extent storedFilter;
     final Extent storedPage;
+    final Extent storedZones;
+
+    /** Its {@link ValueRanges} as they are stored, unless this is empty. */
+    private final byte[] ranges;
+
     private final ClockCache.Slot<IndexPage> page = new ClockCache.Slot<>();
     private final ClockCache.Slot<BloomFilter> filter = new ClockCache.Slot<>();
 
     /** Threads may lose each other's counts. */
     private int misses;
 
-    RunSegment(int firstBlock, long rowsBefore, Extent storedFilter, Extent storedPage) {
+    RunSegment(
+            int firstBlock,
+            long rowsBefore,
+            Extent storedFilter,
+            Extent storedPage,
+            Extent storedZones,
+            byte[] ranges) {
+        this.storedZones = storedZones;
+        this.ranges = ranges;
         this.firstBlock = firstBlock;
         this.rowsBefore = rowsBefore;
         this.storedFilter = storedFilter;
@@ -35,10 +51,22 @@ final class RunSegment {
     IndexPage page(PackedRun run) {
         IndexPage read = page.get();
         if (read == null) {
-            read = new IndexPage(run.readChecked(storedPage), firstBlock, rowsBefore);
+            read = new IndexPage(run.readChecked(storedPage), run.format(), firstBlock, rowsBefore);
             PAGES.offer(page, read, read.heapBytes());
         }
         return read;
+    }
+
+    Screen screen(PackedRun run, RunIndex index, ValueBounds bounds) {
+        int until = index.endOf(this);
+        var excluded = new BitSet();
+        if (ranges.length > 0
+                && ValueRanges.read(new ByteReader(ranges), index.width).exclude(bounds)) {
+            excluded.set(0, until - firstBlock);
+        } else if (storedZones.length() > 0) {
+            excluded = Zones.excluded(run.readChecked(storedZones), index.width, bounds);
+        }
+        return new Screen(firstBlock, until, excluded);
     }
 
     /** Notes that a block was read in vain. */

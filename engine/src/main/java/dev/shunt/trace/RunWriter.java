@@ -32,7 +32,8 @@ public final class RunWriter {
 
     private final BatchShape shape;
     private final Sizes sizes;
-    private final Output output;
+    private final RunFormat format;
+    private final RunOutput output;
     private final ColumnPacker packer;
     private final RunIndex.Builder index;
     private final ByteWriter packed = new ByteWriter(1024);
@@ -51,13 +52,16 @@ public final class RunWriter {
     private int lastRow;
     private long rows;
     private long retractions;
-    private long size;
 
-    public RunWriter(BatchShape shape, Sizes sizes, Output output) {
+    /** Null before its first block. */
+    private SegmentWriter segment;
+
+    public RunWriter(BatchShape shape, Sizes sizes, RunFormat format, Output output) {
         this.shape = shape;
         this.sizes = sizes;
-        this.output = output;
-        index = new RunIndex.Builder(Math.min(BLOCKS_PER_SEGMENT, sizes.blockRows()));
+        this.format = format;
+        this.output = new RunOutput(output);
+        index = new RunIndex.Builder(format, Math.min(BLOCKS_PER_SEGMENT, sizes.blockRows()));
         packer = ColumnPacker.ofSeries(shape.width() + 1);
     }
 
@@ -82,11 +86,12 @@ public final class RunWriter {
         WeightedBatch batch = shape.concatenate(waiting);
         packer.load(batch.withWeights(shape.width()), batch.size());
         long[] ofRow = KeyHashes.of(shape.order(), shape.keyWidth(), batch);
+        ValueRanges ranges = ValueRanges.of(batch, shape.width());
         int most = Math.clamp((long) MOST_BLOCK_HEAP_BYTES * waitingRows / waitingBytes, 1, sizes.blockRows());
         for (int from = 0; from < batch.size(); ) {
             int left = batch.size() - from;
             int until = from + Math.ceilDiv(left, Math.ceilDiv(left, Math.min(most, blockRows)));
-            writeBlock(batch, ofRow, from, until);
+            writeBlock(batch, ofRow, ranges, from, until);
             from = until;
         }
         rows += batch.size();
@@ -96,16 +101,20 @@ public final class RunWriter {
         waitingBytes = 0;
     }
 
-    private void writeBlock(WeightedBatch batch, long[] ofRow, int from, int until) {
+    private void writeBlock(WeightedBatch batch, long[] ofRow, ValueRanges ranges, int from, int until) {
         int fenceLength = encodeFence(batch, from);
-        if (index.isPageFull()) {
+        if (segment != null && index.isPageFull()) {
             // A key after a fence that was cut short is looked for from the block before, in that one's filter.
             remember(ofRow, from, from + 1);
             endSegment(fenceLength);
         }
         packer.pack(from, until, packed);
         blockRows = Math.clamp((long) BLOCK_BYTES * (until - from) / packed.size(), LEAST_BLOCK_ROWS, MOST_BLOCK_ROWS);
-        index.addBlock(flush(), until - from, after.array(), fenceLength);
+        byte[] block = packed.toByteArray();
+        packed.reset();
+        segment = segment == null ? new SegmentWriter(shape, sizes, format, output, packed) : segment;
+        segment.addBlock(block, ranges, after.array(), fenceLength);
+        index.addBlock(after.array(), fenceLength);
         remember(ofRow, from, until);
         last = batch;
         lastRow = until - 1;
@@ -141,19 +150,9 @@ public final class RunWriter {
 
     /** So many bytes of {@link #after} are the fence that follows it. */
     private void endSegment(int fenceLength) {
-        new BloomFilter(hashes, hashCount).write(packed);
-        Extent filter = flush();
-        index.writePage(after.array(), fenceLength, packed);
-        index.endSegment(filter, flush());
+        index.addSegment(segment.finish(new BloomFilter(hashes, hashCount), after.array(), fenceLength));
+        segment = null;
         hashCount = 0;
-    }
-
-    private Extent flush() {
-        var extent = new Extent(size, packed.size(), Extent.checksum(packed.array(), 0, packed.size()));
-        output.append(packed.array(), 0, packed.size());
-        size += packed.size();
-        packed.reset();
-        return extent;
     }
 
     public RunSummary finish() {
@@ -165,7 +164,7 @@ public final class RunWriter {
             endSegment(after.size());
         }
         index.write(shape, after, packer, packed);
-        Extent written = flush();
-        return new RunSummary(rows, retractions, size, written.length(), written.checksum());
+        Extent written = output.append(packed);
+        return new RunSummary(rows, retractions, output.size(), written.length(), written.checksum());
     }
 }

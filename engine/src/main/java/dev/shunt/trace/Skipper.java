@@ -6,6 +6,7 @@ import dev.shunt.batch.ValueBounds;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.work.WorkContext;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 
@@ -60,7 +61,9 @@ final class Skipper {
         this.bounds = bounds;
         this.end = end;
         this.work = work;
-        buffer = new BlockBuffer(work);
+        var columns = new BitSet();
+        bounds.limits().forEach(limit -> columns.set(limit.column()));
+        buffer = new BlockBuffer(work, columns);
         stops = new Stop[runs.size()];
         screens = new Screen[runs.size()];
     }

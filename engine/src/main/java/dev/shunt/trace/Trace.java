@@ -154,6 +154,14 @@ public record Trace(BatchShape shape, List<Run> runs) {
         return sum(PositionRange.ALL, withEssential(columns), ValueBounds.NONE, work);
     }
 
+    /** What a reader of these columns is sure to decode, besides the leading keys. */
+    BitSet needed(BitSet columns) {
+        if (shape.totals() == 0 || runs.size() == 1) {
+            return columns;
+        }
+        return withEssential(columns);
+    }
+
     private BitSet withEssential(BitSet columns) {
         BitSet all = shape.essentialColumns();
         all.or(columns);

@@ -4,6 +4,7 @@ import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.ValueBounds;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Objects;
 import java.util.stream.Stream;
@@ -80,7 +81,7 @@ public final class WidenedRun extends Run {
     }
 
     @Override
-    public RunSummary writeTo(RunWriter.Output output) {
+    public RunSummary writeTo(RunWriter.Output output, RunFormat format) {
         throw new IllegalStateException("A widened run is moved a part at a time");
     }
 
@@ -134,6 +135,16 @@ public final class WidenedRun extends Run {
                 new ValueBounds(bounds.limits().stream()
                         .filter(limit -> limit.column() < narrowerWidth)
                         .toList()));
+    }
+
+    @Override
+    void readAhead(int[] indexes, BitSet columns) {
+        narrower.readAhead(indexes, columns);
+    }
+
+    @Override
+    protected boolean isCold() {
+        return narrower.isCold();
     }
 
     @Override

@@ -8,14 +8,18 @@ final class BytesRun extends PackedRun {
     final byte[] bytes;
     long bytesRead;
 
-    private BytesRun(RunSummary summary, byte[] bytes) {
+    BytesRun(RunSummary summary, byte[] bytes) {
         super(summary);
         this.bytes = bytes;
     }
 
     static BytesRun of(Run run) {
+        return of(run, RunFormat.STRIPED);
+    }
+
+    static BytesRun of(Run run, RunFormat format) {
         var out = new ByteWriter();
-        RunSummary summary = run.writeTo(out::writeBytes);
+        RunSummary summary = run.writeTo(out::writeBytes, format);
         return new BytesRun(summary, out.toByteArray());
     }
 

@@ -15,6 +15,7 @@ import dev.shunt.batch.WeightedBatch;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.testing.RandomSizes;
+import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
@@ -29,10 +30,12 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 class TraceTest {
@@ -60,7 +63,8 @@ class TraceTest {
             if (runs.size() >= count + random.nextInt(3)) {
                 int first = random.nextInt(runs.size() - count + 1);
                 List<Run> due = runs.subList(first, first + count);
-                Run merged = BytesRun.of(merge(from.trace(), due));
+                Run merged = BytesRun.of(
+                        merge(from.trace(), due), random.nextInt(4) == 0 ? RunFormat.WHOLE_BLOCKS : RunFormat.STRIPED);
                 values.replaceAll(value -> value.with(value.trace().replace(due, merged)));
             }
             compare(values.getLast(), random);
@@ -133,6 +137,8 @@ class TraceTest {
                                 .boxed()
                                 .toList());
         assertThat(work.rowsRead()).isLessThan(5000);
+        var run = (BytesRun) trace.runs().getFirst();
+        assertThat(run.bytesRead).isLessThan(run.bytes() / 8);
     }
 
     private List<Weighted> inOrder(Trace trace, List<PositionRange> ranges) {
@@ -232,30 +238,41 @@ class TraceTest {
         return BytesRun.packed(Trace.empty(TABLE).insert(Batches.of(rows), work));
     }
 
-    @Test
-    void aFlippedBitNeverChangesWhatALookupOrAScanGives() {
+    @ParameterizedTest
+    @EnumSource
+    void aFlippedBitNeverChangesWhatALookupOrAScanGives(RunFormat format) {
         work = WorkContext.ofNode(64 << 20, new Sizes(8, 4, 8, 4));
-        Trace good = Trace.empty(TABLE).insert(numbered(0, 30, 1), work);
-        List<Weighted> expected = Batches.rows(good.read(ALL, Batches.allColumns(), work));
-        for (int bit = 0; bit < Byte.SIZE * BytesRun.of(good.runs().getFirst()).bytes.length; bit++) {
-            Trace trace = BytesRun.packed(good);
-            ((BytesRun) trace.runs().getFirst()).bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+        Trace good = Trace.empty(TABLE);
+        // Batch by batch, so that it has several zones.
+        var out = new ByteWriter();
+        var writer = new RunWriter(TABLE, work.sizes(), format, out::writeBytes);
+        IntStream.range(0, 5).forEach(batch -> writer.add(numbered(6 * batch, 6 * batch + 6, 1)));
+        RunSummary summary = writer.finish();
+        List<Weighted> expected =
+                Batches.rows(good.insert(numbered(0, 30, 1), work).read(ALL, Batches.allColumns(), work));
+        var all = new ValueBounds(List.of(new ValueBounds.Limit(0, false, 0L, true)));
+        for (int bit = 0; bit < Byte.SIZE * out.size(); bit++) {
+            var run = new BytesRun(summary, out.toByteArray());
+            run.bytes[bit / Byte.SIZE] ^= (byte) (1 << (bit % Byte.SIZE));
+            Trace trace = good.attach(run);
 
-            assertThatThrownBy(
-                            new LookupCursor(trace, ids(0, 30), LookupCursor.NO_LIMIT, Batches.allColumns(), work)
-                                    ::toList)
+            // Probes read all but the zones.
+            assertThatThrownBy(() -> {
+                        assertThat(Batches.rows(new LookupCursor(
+                                        trace, ids(0, 30), LookupCursor.NO_LIMIT, Batches.allColumns(), work)))
+                                .isEqualTo(expected);
+                        IntStream.range(0, run.blockCount()).forEach(block -> run.screen(block, all));
+                    })
                     .isInstanceOf(WorkFailure.DamagedFile.class);
-            try {
-                assertThat(Batches.rows(trace.read(ALL, Batches.allColumns(), work)))
-                        .isEqualTo(expected);
-            } catch (WorkFailure.DamagedFile _) {
-                // A scan reads all but the filters.
-            }
-            try {
-                assertThat(Batches.rows(trace.lookup(ids(0, 30), Batches.allColumns(), work)))
-                        .isEqualTo(expected);
-            } catch (WorkFailure.DamagedFile _) {
-                // So does a lookup of dense keys.
+            for (Supplier<BatchCursor> reader : List.<Supplier<BatchCursor>>of(
+                    () -> trace.read(ALL, Batches.allColumns(), work),
+                    () -> trace.read(ALL, Batches.allColumns(), all, work),
+                    () -> trace.lookup(ids(0, 30), Batches.allColumns(), work))) {
+                try {
+                    assertThat(Batches.rows(reader.get())).isEqualTo(expected);
+                } catch (WorkFailure.DamagedFile _) {
+                    // Scans, and lookups of dense keys, read no filter.
+                }
             }
         }
     }

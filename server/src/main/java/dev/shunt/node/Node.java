@@ -38,6 +38,7 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.work.Credits;
@@ -127,7 +128,13 @@ public final class Node {
                         .leaving(trail));
         FoundingDiscovery discovery = discover(settings, folder, founding);
         NettyTransport transport = settings.transport(discovery);
-        var replicas = new DiskReplicas(folder.shards(), transport, memory.shardHeapBytes(), Sizes.STANDARD, cores);
+        var replicas = new DiskReplicas(
+                folder.shards(),
+                transport,
+                memory.shardHeapBytes(),
+                Sizes.STANDARD,
+                () -> RunFormat.atLevel(newestShape.get().featureLevel()),
+                cores);
 
         replicas.startScrubbing(newestShape::get);
         var relaying = new RelayingTransport(transport, newestShape::get);

@@ -15,8 +15,6 @@ public final class MachineWatch implements AutoCloseable {
     /** Processor time used so far. */
     public record CpuSeconds(double nodes, double driver, ThreadTimes threads) {}
 
-    private static final String PEAK_RESIDENT = "VmHWM:";
-
     private final List<ProcessHandle> processes = new ArrayList<>();
     private final DiskWatch disk;
 
@@ -44,15 +42,18 @@ public final class MachineWatch implements AutoCloseable {
             return Optional.empty();
         }
         long resident = 0;
+        long read = 0;
         for (ProcessHandle process : processes) {
-            resident = Math.max(resident, peakResidentBytes(process));
+            resident = Math.max(resident, 1024 * figureOf(process, "status", "VmHWM:"));
+            read += figureOf(process, "io", "read_bytes:");
         }
         return Optional.of(new Report.Usage(
                 (after.nodes - before.nodes) / window.seconds(),
                 after.threads.coresSince(before.threads, window.seconds()),
                 (after.driver - before.driver) / window.seconds(),
                 resident,
-                disk.peakOfAll()));
+                disk.peakOfAll(),
+                read));
     }
 
     @Override
@@ -64,14 +65,14 @@ public final class MachineWatch implements AutoCloseable {
         return process.info().totalCpuDuration().orElse(Duration.ZERO).toMillis() / 1e3;
     }
 
-    /** The kernel's own high-water mark, or 0 on a system without it. */
-    private static long peakResidentBytes(ProcessHandle process) throws IOException {
-        Path status = Path.of("/proc", Long.toString(process.pid()), "status");
-        return !Files.exists(status)
+    /** One of the kernel's own counts, or 0 on a system without it. */
+    private static long figureOf(ProcessHandle process, String file, String label) throws IOException {
+        Path figures = Path.of("/proc", Long.toString(process.pid()), file);
+        return !Files.isReadable(figures)
                 ? 0
-                : Files.readAllLines(status).stream()
-                        .filter(line -> line.startsWith(PEAK_RESIDENT))
-                        .mapToLong(line -> 1024 * Long.parseLong(line.replaceAll("\\D", "")))
+                : Files.readAllLines(figures).stream()
+                        .filter(line -> line.startsWith(label))
+                        .mapToLong(line -> Long.parseLong(line.replaceAll("\\D", "")))
                         .sum();
     }
 }

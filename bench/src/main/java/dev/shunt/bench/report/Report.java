@@ -100,7 +100,8 @@ public record Report(
             Map<String, Double> coresByKind,
             double driverCores,
             long peakResidentBytes,
-            long peakDiskBytes) {}
+            long peakDiskBytes,
+            long diskReadBytes) {}
 
     /** {@code failedReads} met an error that a client may retry, so they are not wrong. */
     public record Answers(

@@ -249,8 +249,10 @@ public final class ReportTable {
                             .collect(Collectors.joining(", ")));
         }
         add(
-                "Peak resident memory of a node: %s. Peak disk of all nodes: %s.%n",
-                Units.size(usage.peakResidentBytes()), Units.size(usage.peakDiskBytes()));
+                "Peak resident memory of a node: %s. Peak disk of all nodes: %s. Read from disk: %s.%n",
+                Units.size(usage.peakResidentBytes()),
+                Units.size(usage.peakDiskBytes()),
+                Units.size(usage.diskReadBytes()));
     }
 
     private void answers() {

@@ -172,7 +172,8 @@ public final class Replica {
             String prefix = recorded.number() + "-"
                     + Long.toUnsignedString(UUID.randomUUID().getLeastSignificantBits(), Character.MAX_RADIX);
             state = new LeaderState(
-                    new FileMaker(files, prefix, file -> sender.apply(files, file)), resources.states());
+                    new FileMaker(files, prefix, resources.format(), file -> sender.apply(files, file)),
+                    resources.states());
             return state;
         });
     }

@@ -3,10 +3,12 @@ package dev.shunt.replica.local;
 import dev.shunt.loop.LimitedExecutor;
 import dev.shunt.replica.files.Scratch;
 import dev.shunt.storage.state.StateResources;
+import dev.shunt.trace.RunFormat;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * What a node's replicas share.
@@ -16,11 +18,21 @@ import java.util.concurrent.Executor;
  * @param beforeInstall may block
  */
 public record Resources(
-        StateResources states, Scratch scratch, Executor executor, Executor disk, Runnable beforeInstall) {
+        StateResources states,
+        Supplier<RunFormat> format,
+        Scratch scratch,
+        Executor executor,
+        Executor disk,
+        Runnable beforeInstall) {
     private static final int MOST_DISK_THREADS = 16;
 
-    public Resources(StateResources states, Scratch scratch, Executor executor, Runnable beforeInstall) {
-        this(states, scratch, executor, new LimitedExecutor(executor, MOST_DISK_THREADS), beforeInstall);
+    public Resources(
+            StateResources states,
+            Supplier<RunFormat> format,
+            Scratch scratch,
+            Executor executor,
+            Runnable beforeInstall) {
+        this(states, format, scratch, executor, new LimitedExecutor(executor, MOST_DISK_THREADS), beforeInstall);
     }
 
     public <T> CompletableFuture<T> submit(Callable<T> task) {

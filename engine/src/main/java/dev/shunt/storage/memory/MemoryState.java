@@ -9,6 +9,7 @@ import dev.shunt.storage.state.FileMaker;
 import dev.shunt.storage.state.LeaderState;
 import dev.shunt.storage.state.SavedState;
 import dev.shunt.storage.state.StateResources;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.trace.files.MemoryFolder;
 import java.util.concurrent.CompletableFuture;
 
@@ -35,6 +36,7 @@ public final class MemoryState extends LeaderState {
                 new FileMaker(
                         replica,
                         Long.toString(installedIn(replica).number()),
+                        () -> RunFormat.STRIPED,
                         _ -> CompletableFuture.completedFuture(null)),
                 resources);
         this.folder = folder;

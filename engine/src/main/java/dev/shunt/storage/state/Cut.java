@@ -10,7 +10,6 @@ import dev.shunt.trace.files.CheckedFiles;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.NewFile;
 import dev.shunt.trace.files.RunFile;
-import dev.shunt.trace.files.RunFileWriter;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -171,7 +170,7 @@ public final class Cut {
     private Optional<Filed> writeFile(
             List<Merge> merges, Map<Space, SpaceContents> spaces, Map<Manifest.Section, Set<Space>> sections) {
         try (NewFile file = maker.create(pins, () -> {})) {
-            var writer = new RunFileWriter(file);
+            var writer = maker.writerOf(file);
             merges.forEach(merge -> merge.writeTo(writer, work));
             // A section names its files, and leaves their lengths and checksums to the manifest.
             var described = new LinkedHashMap<>(spaces);

@@ -4,7 +4,6 @@ import dev.shunt.storage.ReserveReachedException;
 import dev.shunt.trace.Run;
 import dev.shunt.trace.files.FileRun;
 import dev.shunt.trace.files.NewFile;
-import dev.shunt.trace.files.RunFileWriter;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkFailure;
 import dev.shunt.work.WorkMonitor;
@@ -56,7 +55,7 @@ final class MergeJob implements AutoCloseable {
                 deferral.run();
                 resources.checkRoomForTheLog();
             })) {
-                var writer = new RunFileWriter(file);
+                var writer = files.writerOf(file);
                 merges.forEach(merge -> merge.writeTo(writer, work));
                 return writer.finish();
             }

@@ -72,7 +72,7 @@ final class SpillingRuns implements RunStore {
                 bytes += more.heapBytes();
                 if (rows > work.sizes().bufferRows() || bytes > mostBytes) {
                     file = createFile();
-                    writer = new RunFileWriter(file);
+                    writer = files.writerOf(file);
                     writer.begin(shape, work);
                     batches.forEach(writer::add);
                     batches.clear();

@@ -105,7 +105,7 @@ public final class DiskFolder implements Folder {
     @Override
     public void readBlocks(String name, long[] offsets, int[] lengths, int count, byte[] into, int at)
             throws IOException {
-        long end = offsets[count - 1] + lengths[count - 1];
+        long end = MappedFile.endOf(offsets, lengths, count);
         MappedFile file = open.get(name);
         if (file == null || end > file.size()) {
             file = map(name, end);
@@ -113,6 +113,20 @@ public final class DiskFolder implements Folder {
         while (!file.tryRead(offsets, lengths, count, into, at)) {
             file = map(name, end);
         }
+    }
+
+    @Override
+    public void willRead(String name, long[] offsets, int[] lengths, int count) {
+        MappedFile file = open.get(name);
+        if (file != null) {
+            file.willRead(offsets, lengths, count);
+        }
+    }
+
+    @Override
+    public boolean isCold(String name) {
+        MappedFile file = open.get(name);
+        return file != null && file.isCold();
     }
 
     /** A file that was too short when it was last mapped is mapped again. */

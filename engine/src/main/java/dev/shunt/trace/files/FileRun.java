@@ -31,13 +31,28 @@ public final class FileRun extends PackedRun {
 
     @Override
     protected void read(long[] offsets, int[] lengths, int count, byte[] into, int at) {
-        for (int block = 0; block < count; block++) {
-            offsets[block] += saved.offset();
-        }
+        moveToFile(offsets, count);
         files.reading(name, () -> {
             files.folder().readBlocks(name, offsets, lengths, count, into, at);
             return null;
         });
+    }
+
+    @Override
+    protected void willRead(long[] offsets, int[] lengths, int count) {
+        moveToFile(offsets, count);
+        files.folder().willRead(name, offsets, lengths, count);
+    }
+
+    private void moveToFile(long[] offsets, int count) {
+        for (int part = 0; part < count; part++) {
+            offsets[part] += saved.offset();
+        }
+    }
+
+    @Override
+    protected boolean isCold() {
+        return files.folder().isCold(name);
     }
 
     @Override

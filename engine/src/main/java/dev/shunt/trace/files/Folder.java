@@ -35,7 +35,7 @@ public interface Folder {
     byte[] read(String name, long offset, int length) throws IOException;
 
     /**
-     * Like {@link #read}, for the many small reads of a file of runs. It puts the first {@code count} blocks, which ascend, one after another.
+     * Like {@link #read}, for the many small reads of a file of runs. It puts the first {@code count} blocks one after another.
      * The folder may keep the file open for them.
      */
     default void readBlocks(String name, long[] offsets, int[] lengths, int count, byte[] into, int at)
@@ -43,6 +43,14 @@ public interface Folder {
         for (int block = 0, next = at; block < count; next += lengths[block++]) {
             System.arraycopy(read(name, offsets[block], lengths[block]), 0, into, next, lengths[block]);
         }
+    }
+
+    /** Starts to bring such blocks from the disk, if some of the file's have been read before. It neither waits nor fails. */
+    default void willRead(String name, long[] offsets, int[] lengths, int count) {}
+
+    /** Whether reads of a file's blocks have lately had to wait for the disk. */
+    default boolean isCold(String name) {
+        return false;
     }
 
     /** Atomically replaces any file of the new name. */

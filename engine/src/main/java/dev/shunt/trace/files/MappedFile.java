@@ -17,16 +17,14 @@ final class MappedFile {
     /** For how many calls after such a one the system is asked to read ahead. That costs a microsecond a block if they are in memory. */
     private static final int COLD_CALLS = 16;
 
-    /** A scan takes one block at a time. At each multiple of this it sees whether the file is in memory, and if not, has the next few strides read. */
-    private static final int STRIDE_BYTES = 64 << 10;
-
-    private static final int SCAN_AHEAD_BYTES = 4 * STRIDE_BYTES;
+    /** A part that is longer than this is asked for as a whole, unless its end is in memory. */
+    private static final int LONG_PART_BYTES = 16 << 10;
 
     /** No disk brings a page in sooner. */
     private static final long FAULT_NANOS = 20_000;
 
-    /** A part that is longer than this is always asked for as a whole. */
-    private static final int LONG_PART_BYTES = 16 << 10;
+    /** {@link Mappings#sectorsRead} when the thread was last slow. */
+    private static final ThreadLocal<Long> SECTORS_READ = ThreadLocal.withInitial(() -> 0L);
 
     private static final int CACHE_LINE_BYTES = 64;
 
@@ -52,7 +50,7 @@ final class MappedFile {
 
     /** Returns false if this has been closed. */
     boolean tryRead(long[] offsets, int[] lengths, int count, byte[] into, int at) throws IOException {
-        if (offsets[count - 1] + lengths[count - 1] > size()) {
+        if (endOf(offsets, lengths, count) > size()) {
             throw new EOFException();
         }
         long stamp = lock.tryReadLock();
@@ -60,15 +58,8 @@ final class MappedFile {
             return false;
         }
         try {
-            if (count > 1) {
-                fetch(offsets, lengths, count);
-            } else {
-                scanAhead(offsets[0], lengths[0]);
-            }
+            fetch(offsets, lengths, count);
             for (int block = 0, next = at; block < count; next += lengths[block++]) {
-                if (lengths[block] > LONG_PART_BYTES) {
-                    Mappings.readAhead(bytes.address() + offsets[block], lengths[block]);
-                }
                 MemorySegment.copy(bytes, ValueLayout.JAVA_BYTE, offsets[block], into, next, lengths[block]);
             }
             deliverFault();
@@ -80,32 +71,64 @@ final class MappedFile {
         }
     }
 
-    private void scanAhead(long offset, int length) {
-        long stride = (offset + length - 1) & -STRIDE_BYTES;
-        if (stride >= offset) {
-            long start = System.nanoTime();
-            touched += bytes.get(ValueLayout.JAVA_BYTE, stride);
-            if (System.nanoTime() - start > FAULT_NANOS) {
-                Mappings.readAhead(bytes.address() + stride, (int) Math.min(SCAN_AHEAD_BYTES, size() - stride));
+    static long endOf(long[] offsets, int[] lengths, int count) {
+        long end = 0;
+        for (int part = 0; part < count; part++) {
+            end = Math.max(end, offsets[part] + lengths[part]);
+        }
+        return end;
+    }
+
+    boolean isCold() {
+        return coldCalls > 0;
+    }
+
+    /** It does nothing if this has been closed, or is too short. */
+    void willRead(long[] offsets, int[] lengths, int count) {
+        long stamp = endOf(offsets, lengths, count) > size() ? 0 : lock.tryReadLock();
+        if (stamp != 0) {
+            try {
+                for (int part = 0; part < count; part++) {
+                    Mappings.readAhead(bytes.address() + offsets[part], lengths[part]);
+                }
+            } finally {
+                lock.unlockRead(stamp);
             }
         }
     }
 
     /** Java has no prefetch, but loads that nothing waits for do as well. */
     private void fetch(long[] offsets, int[] lengths, int count) {
-
-        boolean cold = coldCalls > 0;
-        for (int block = 0; cold && block < count; block++) {
-            Mappings.readAhead(bytes.address() + offsets[block], lengths[block]);
+        boolean cold = isCold();
+        boolean asked = false;
+        for (int part = 0; part < count; part++) {
+            if (cold || (lengths[part] > LONG_PART_BYTES && isSlowToTouch(offsets[part] + lengths[part] - 1))) {
+                asked = true;
+                Mappings.readAhead(bytes.address() + offsets[part], lengths[part]);
+            }
         }
-
         long start = System.nanoTime();
         touch(offsets, lengths, count);
-        if (System.nanoTime() - start > SLOW_NANOS + SLOW_NANOS_PER_BLOCK * count) {
+        boolean slow = System.nanoTime() - start > SLOW_NANOS + SLOW_NANOS_PER_BLOCK * count;
+        if ((slow || asked) && hasUsedTheDisk()) {
             coldCalls = COLD_CALLS;
-        } else if (cold) {
+        } else if (isCold()) {
             coldCalls--;
         }
+    }
+
+    private boolean isSlowToTouch(long offset) {
+        long start = System.nanoTime();
+        touched += bytes.get(ValueLayout.JAVA_BYTE, offset);
+        return System.nanoTime() - start > FAULT_NANOS;
+    }
+
+    /** Since it was last asked. A thread is slow too when it has to wait for a core, or for pages to be mapped. */
+    private static boolean hasUsedTheDisk() {
+        long sectors = Mappings.sectorsRead();
+        boolean grown = sectors != SECTORS_READ.get();
+        SECTORS_READ.set(Math.max(0, sectors));
+        return grown;
     }
 
     private void touch(long[] offsets, int[] lengths, int count) {

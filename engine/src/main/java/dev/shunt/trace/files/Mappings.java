@@ -30,6 +30,12 @@ final class Mappings {
     private static final int RANDOM = 1;
     private static final int WILL_NEED = 3;
     private static final int NO_SUCH_FILE = 2;
+    private static final int THIS_THREAD = 1;
+
+    /** Those of a {@code struct rusage}, and the place of {@code ru_inblock} among them. */
+    private static final int LONGS_OF_USAGE = 18;
+
+    private static final int BLOCKS_READ = 11;
 
     /** Linux cuts advice off at the disk's own read-ahead, which is this unless it has been set. */
     private static final int MOST_ADVISED_BYTES = 128 << 10;
@@ -50,6 +56,7 @@ final class Mappings {
     private static final MethodHandle UNMAP = function("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle ADVISE =
             function("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle USAGE = function("getrusage", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
     private static final MethodHandle PAGE_SIZE = function("getpagesize", FunctionDescriptor.of(JAVA_INT));
     private static final MethodHandle DESCRIBE = function("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
 
@@ -95,6 +102,16 @@ final class Mappings {
         for (long next = address & -call(() -> (int) PAGE_SIZE.invokeExact()); next < end; next += MOST_ADVISED_BYTES) {
             long page = next;
             call(() -> (int) ADVISE.invokeExact(page, Math.min(end - page, MOST_ADVISED_BYTES), WILL_NEED));
+        }
+    }
+
+    /** How many sectors this thread has had read from any disk, or -1 on a system that does not tell. */
+    static long sectorsRead() {
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment usage = arena.allocate(JAVA_LONG, LONGS_OF_USAGE);
+            return call(() -> (int) USAGE.invokeExact(THIS_THREAD, usage)) == 0
+                    ? usage.getAtIndex(JAVA_LONG, BLOCKS_READ)
+                    : -1;
         }
     }
 

@@ -3,6 +3,7 @@ package dev.shunt.trace.files;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.trace.Run;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.trace.RunSummary;
 import dev.shunt.trace.RunWriter;
 import dev.shunt.work.WorkContext;
@@ -13,22 +14,24 @@ import java.util.function.Function;
 /** Writes runs, one after another, into a new file. */
 public final class RunFileWriter {
     private final NewFile file;
+    private final RunFormat format;
     private final List<Function<RunFile, FileRun>> runs = new ArrayList<>();
 
     private RunWriter open;
     private WorkContext workOfRun;
 
-    public RunFileWriter(NewFile file) {
+    public RunFileWriter(NewFile file, RunFormat format) {
+        this.format = format;
         this.file = file;
     }
 
     /** Takes a run as it is, from the heap or from another file. */
     public void copy(Run run) {
-        end(run.writeTo(file::append));
+        end(run.writeTo(file::append, format));
     }
 
     public void begin(BatchShape shape, WorkContext work) {
-        open = new RunWriter(shape, work.sizes(), file::append);
+        open = new RunWriter(shape, work.sizes(), format, file::append);
         workOfRun = work;
     }
 

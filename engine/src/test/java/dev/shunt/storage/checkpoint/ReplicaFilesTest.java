@@ -15,6 +15,7 @@ import dev.shunt.storage.state.StateResources;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.RandomSizes;
 import dev.shunt.trace.RandomTrace;
+import dev.shunt.trace.RunFormat;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.files.DiskFolder;
 import dev.shunt.trace.files.Folder;
@@ -81,7 +82,7 @@ class ReplicaFilesTest {
 
         private LeaderState lead(ReplicaFiles replica) {
             return new LeaderState(
-                    new FileMaker(replica, "1", _ -> CompletableFuture.completedFuture(null)),
+                    new FileMaker(replica, "1", () -> RunFormat.STRIPED, _ -> CompletableFuture.completedFuture(null)),
                     StateResources.withoutThreads(work.sizes()));
         }
 

@@ -44,6 +44,9 @@ public final class PackedColumns implements SortedColumns {
     private final int rows;
     private final Object[][] common;
 
+    /** Null if the block lies whole at the offset. */
+    private final Locator locator;
+
     /** The open column's first list, unless it is plain. */
     private final PackedIntegers integers;
 
@@ -52,17 +55,58 @@ public final class PackedColumns implements SortedColumns {
     private int start;
     private Values values;
 
+    /** Finds the columns of a block that has been taken apart. */
+    public interface Locator {
+        int startOf(int column);
+    }
+
     public PackedColumns(byte[] bytes) {
         this(bytes, 0, null);
     }
 
     /** @param common for each column, the {@linkplain ColumnPacker#commonValues common values} of the series that this is one of */
     public PackedColumns(byte[] bytes, int offset, Object[][] common) {
+        this(bytes, offset, intAt(bytes, offset), common, null);
+    }
+
+    /** One of a series, whose columns lie anywhere in the bytes but for the last eight. */
+    public PackedColumns(byte[] bytes, int rows, Object[][] common, Locator locator) {
+        this(bytes, -1, rows, common, locator);
+    }
+
+    private PackedColumns(byte[] bytes, int offset, int rows, Object[][] common, Locator locator) {
         this.bytes = bytes;
         this.offset = offset;
+        this.rows = rows;
         this.common = common;
+        this.locator = locator;
         integers = new PackedIntegers(bytes);
-        rows = intAt(offset);
+    }
+
+    /** For a block that fills its array, as are the next two. */
+    public static int rowsIn(byte[] block) {
+        return intAt(block, 0);
+    }
+
+    public static int startIn(byte[] block, int column) {
+        return intAt(block, STARTS + Integer.BYTES * column);
+    }
+
+    public static int endIn(byte[] block, int column) {
+        boolean isLast = column + 1 == intAt(block, Integer.BYTES);
+        return isLast ? block.length - Long.BYTES : startIn(block, column + 1);
+    }
+
+    public static int intAt(byte[] bytes, int position) {
+        return (int) INT.get(bytes, position);
+    }
+
+    public static void setInt(byte[] bytes, int position, int value) {
+        INT.set(bytes, position, value);
+    }
+
+    private int startOf(int column) {
+        return locator == null ? offset + intAt(offset + STARTS + Integer.BYTES * column) : locator.startOf(column);
     }
 
     /** Packs the first {@code rows} values of each vector. */
@@ -83,7 +127,7 @@ public final class PackedColumns implements SortedColumns {
     }
 
     public int width() {
-        return intAt(offset + Integer.BYTES);
+        return locator == null ? intAt(offset + Integer.BYTES) : common.length + 1;
     }
 
     /** How many bytes its texts lack, as they share a prefix. */
@@ -103,9 +147,9 @@ public final class PackedColumns implements SortedColumns {
     }
 
     private void moveTo(int column) {
+        start = startOf(column) + 1;
         openColumn = column;
         values = null;
-        start = offset + intAt(offset + STARTS + Integer.BYTES * column) + 1;
         kind = bytes[start - 1] & 0xFF;
         if (kind != PLAIN) {
             integers.at(start);
@@ -230,11 +274,15 @@ public final class PackedColumns implements SortedColumns {
 
     @Override
     public void copy(int[] columns, int[] rows, int from, int until, VectorBuilder[] into) {
+        if (until - from > FEW_ROWS) {
+            SortedColumns.super.copy(columns, rows, from, until, into);
+            return;
+        }
         for (int index = 0; index < columns.length; index++) {
-            int at = offset + intAt(offset + STARTS + Integer.BYTES * columns[index]);
+            int at = startOf(columns[index]);
             int number = bytes[at] & 0xFF;
             VectorBuilder values = into[index];
-            if (number < COMMON && until - from <= FEW_ROWS && values.takesLongs(LongForm.numbered(number))) {
+            if (number < COMMON && values.takesLongs(LongForm.numbered(number))) {
                 PackedIntegers.readFew(bytes, at + 1, rows, from, until, values.longs(), values.advance(until - from));
             } else {
                 copy(columns[index], rows, from, until, values);
