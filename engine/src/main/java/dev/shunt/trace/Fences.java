@@ -137,6 +137,37 @@ final class Fences {
         }
     }
 
+    /**
+     * The same for the candidates from one on, each in its own fences. Where keys are sparse, nearly each is in another page.
+     * Each loop takes one step for all keys, so that their cache misses overlap.
+     */
+    static void locateEach(Candidates candidates, int from, Fences[] each, IntFunction<IntFunction<byte[]>> firstPositions) {
+        EncodedKeys keys = candidates.keys.encoded();
+        long[] wanted = candidates.scratch;
+        var below = new int[each.length];
+        var words = new long[each.length][];
+        int mostBlocks = 0;
+        for (int place = 0; place < each.length; place++) {
+            words[place] = each[place].words;
+            mostBlocks |= words[place].length - 1;
+        }
+        for (int place = 0; place < each.length; place++) {
+            wanted[place] = each[place].word(keys, candidates.indexes[from + place]);
+        }
+        for (int half = Integer.highestOneBit(mostBlocks); half > 0; half >>>= 1) {
+            for (int place = 0; place < each.length; place++) {
+                int step = Math.min(half, words[place].length - 1 - below[place]);
+                below[place] += step & lessMask(words[place][below[place] + step], wanted[place]);
+            }
+        }
+        for (int place = 0; place < each.length; place++) {
+            int block = below[place];
+            candidates.blocks[from + place] = block + 1 < words[place].length && words[place][block + 1] == wanted[place]
+                    ? each[place].breakTie(block, keys, candidates.indexes[from + place], firstPositions.apply(place))
+                    : block;
+        }
+    }
+
     private void searchInStep(long[] wanted, int[] blocks, int from, int until) {
         int first = below(wanted[from]);
         int last = until - from == 1 ? first : below(wanted[until - 1]);

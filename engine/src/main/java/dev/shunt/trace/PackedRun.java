@@ -1,5 +1,6 @@
 package dev.shunt.trace;
 
+import java.util.Arrays;
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.Positions;
@@ -21,6 +22,9 @@ public abstract class PackedRun extends Run {
     private static final int MOST_BYTES_FETCHED = 96 << 10;
 
     private static final int MOST_BYTES_AHEAD = 4 << 20;
+
+    /** Those that the cache has declined cannot be collected meanwhile. */
+    private static final int MOST_PAGES_HELD = 64;
 
     private final RunSummary summary;
 
@@ -174,8 +178,13 @@ public abstract class PackedRun extends Run {
 
     @Override
     void readAhead(int[] indexes, BitSet columns) {
-        var fetch = new BlockFetch(indexes, pagesOf(indexes, indexes.length), indexes.length, columns);
-        willRead(fetch.offsets, fetch.lengths, fetch.stretches);
+        for (int from = 0, until; from < indexes.length; from = until) {
+            int end = index().endOf(index().segmentOf(indexes[from]));
+            until = Positions.first(from, indexes.length, place -> indexes[place] >= end);
+            int[] some = Arrays.copyOfRange(indexes, from, until);
+            var fetch = new BlockFetch(some, pagesOf(some, some.length), some.length, columns);
+            willRead(fetch.offsets, fetch.lengths, fetch.stretches);
+        }
     }
 
     @Override
@@ -235,23 +244,49 @@ public abstract class PackedRun extends Run {
         if (candidates.count > 0) {
             index.fences.narrow(candidates, firstPositions(order));
         }
+        if (!single) {
+            filterBySegment(index, candidates);
+        }
+        for (int from = 0; from < candidates.count; from += MOST_PAGES_HELD) {
+            locate(order, index, candidates, from, Math.min(candidates.count - from, MOST_PAGES_HELD));
+        }
+    }
+
+    private void filterBySegment(RunIndex index, Candidates candidates) {
         int kept = 0;
         for (int from = 0, until = 0; from < candidates.count; from = until) {
             int number = candidates.blocks[from];
             while (until < candidates.count && candidates.blocks[until] == number) {
                 until++;
             }
-            int first = kept;
-            kept = single ? until : filter(index.segments[number], candidates, from, until, kept);
-            if (kept > first) {
-                IndexPage page = index.segments[number].page(this);
-                page.fences.locate(candidates, first, kept, firstPositions(order, page));
-                for (int place = first; place < kept; place++) {
-                    candidates.blocks[place] += page.firstBlock;
-                }
-            }
+            kept = filter(index.segments[number], candidates, from, until, kept);
         }
         candidates.count = kept;
+    }
+
+    /** Turns the segments of so many candidates, from one on, into their blocks. */
+    private void locate(RowOrder order, RunIndex index, Candidates candidates, int from, int count) {
+        int[] blocks = candidates.blocks;
+        if (blocks[from] == blocks[from + count - 1]) {
+            IndexPage page = index.segments[blocks[from]].page(this);
+            page.fences.locate(candidates, from, from + count, firstPositions(order, page));
+            for (int place = from; place < from + count; place++) {
+                blocks[place] += page.firstBlock;
+            }
+            return;
+        }
+        var pages = new IndexPage[count];
+        for (int place = 0; place < count; place++) {
+            pages[place] = index.segments[blocks[from + place]].page(this);
+        }
+        var fences = new Fences[count];
+        for (int place = 0; place < count; place++) {
+            fences[place] = pages[place].fences;
+        }
+        Fences.locateEach(candidates, from, fences, place -> firstPositions(order, pages[place]));
+        for (int place = 0; place < count; place++) {
+            blocks[from + place] += pages[place].firstBlock;
+        }
     }
 
     private int filter(RunSegment segment, Candidates candidates, int from, int until, int target) {

@@ -47,6 +47,7 @@ final class RangeCursor implements BatchCursor {
     /** Made once the steps have grown, so a short range does without. */
     private Skipper skipper;
 
+    private boolean keepsTombstones = true;
     private int stepRows;
     private BatchCursor ready = () -> null;
 
@@ -66,6 +67,12 @@ final class RangeCursor implements BatchCursor {
     RangeCursor within(ValueBounds wanted) {
         int firstTotal = trace.shape().width() - trace.shape().totals();
         bounds = wanted.on(column -> column < firstTotal, column -> column);
+        return this;
+    }
+
+    /** Lets it leave out some of the tombstones, for a reader that drops them. It comes before the first step. */
+    RangeCursor needingNoTombstones() {
+        keepsTombstones = false;
         return this;
     }
 
@@ -149,7 +156,7 @@ final class RangeCursor implements BatchCursor {
             return found.decode(columns);
         }
         found.decodeWithKeys(columns);
-        WeightedBatch spliced = Splice.trySum(trace.shape(), found, columns);
+        WeightedBatch spliced = Splice.trySum(trace.shape(), found, columns, keepsTombstones);
         return spliced == null ? found.sum(columns).rows() : spliced;
     }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.trace;
 
+import dev.shunt.batch.Combine;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
@@ -24,23 +25,35 @@ final class Splice {
     private final int mainFrom;
     private final int mainUntil;
 
-    /** The found rows that are summed, and those of the main run that stay as they are. */
+    /** The found rows that are summed. */
     private final int[] summed;
 
-    private final int[] untouched;
     private int summedCount;
-    private int untouchedCount;
+
+    /** For each key of the other runs, where the main run's rows of it start and end. */
+    private final long[] metKeys;
+
+    private final int[] metFrom;
+    private final int[] metUntil;
+    private int metCount;
 
     private Splice(long[] keys, int mainFrom, int mainUntil, int size) {
         this.keys = keys;
         this.mainFrom = mainFrom;
         this.mainUntil = mainUntil;
         summed = new int[size];
-        untouched = new int[mainUntil - mainFrom];
+        metKeys = Arrays.copyOf(keys, size - mainUntil + mainFrom);
+        System.arraycopy(keys, mainUntil, metKeys, mainFrom, size - mainUntil);
+        Arrays.sort(metKeys);
+        metFrom = new int[metKeys.length];
+        metUntil = new int[metKeys.length];
     }
 
-    /** Null unless the rows are of that kind. They must be of several runs. */
-    static WeightedBatch trySum(BatchShape shape, FoundRows found, BitSet columns) {
+    /** Null unless the rows are of that kind. They must be of several runs, and cannot be read again once there is a sum.
+     *
+     * @param needsTombstones if not, it may leave some out
+     */
+    static WeightedBatch trySum(BatchShape shape, FoundRows found, BitSet columns, boolean needsTombstones) {
         int[] main = found.rowsOfRunAt(found.size() / 2);
         long[] keys = SHARE_OF_OTHERS * (found.size() - main[1] + main[0]) > found.size()
                 ? null
@@ -54,8 +67,14 @@ final class Splice {
             return null;
         }
         WeightedBatch all = found.decode(columns);
-        return splice.putTogether(
-                shape, all, found.select(splice.summed, splice.summedCount).sum(columns));
+        BatchShape.Combined sum = found.select(splice.summed, splice.summedCount).sum(columns);
+        for (int column = shape.width() - shape.totals(); column < shape.width(); column++) {
+            // A total has outgrown its longs.
+            if (!(all.columns()[column] instanceof Vector.Longs && sum.rows().columns()[column] instanceof Vector.Longs)) {
+                return null;
+            }
+        }
+        return splice.putTogether(shape, all, sum, !needsTombstones && shape.combine() instanceof Combine.KeepLatest);
     }
 
     /** Longs that are in the order of the first part in which the rows differ. */
@@ -100,62 +119,55 @@ final class Splice {
     }
 
     private void divide() {
-        long[] others = Arrays.copyOf(keys, summed.length - untouched.length);
-        System.arraycopy(keys, mainUntil, others, mainFrom, summed.length - mainUntil);
-        Arrays.sort(others);
         int row = 0;
         int count = 0;
-        int passed = 0;
         while (row < mainFrom) {
             summed[count++] = row++;
         }
-        for (long other : others) {
-            while (row < mainUntil && keys[row] < other) {
-                untouched[passed++] = row++;
-            }
-            while (row < mainUntil && keys[row] == other) {
-                summed[count++] = row++;
+        for (long other : metKeys) {
+            if (metCount == 0 || other != metKeys[metCount - 1]) {
+                while (row < mainUntil && keys[row] < other) {
+                    row++;
+                }
+                metKeys[metCount] = other;
+                metFrom[metCount] = row;
+                while (row < mainUntil && keys[row] == other) {
+                    summed[count++] = row++;
+                }
+                metUntil[metCount++] = row;
             }
         }
-        while (row < mainUntil) {
-            untouched[passed++] = row++;
-        }
-        while (row < summed.length) {
-            summed[count++] = row++;
+        for (row = mainUntil; row < summed.length; row++) {
+            summed[count++] = row;
         }
         summedCount = count;
-        untouchedCount = passed;
     }
 
-    /** Null if a total has outgrown its longs. */
-    private WeightedBatch putTogether(BatchShape shape, WeightedBatch all, BatchShape.Combined sum) {
-        var places = new int[sum.rows().size()];
-        var sources = new int[untouchedCount + places.length];
-        int passed = 0;
-        for (int row = 0; row < places.length; row++) {
-            int source = summed[sum.newest()[row]];
-            for (; passed < untouchedCount && keys[untouched[passed]] < keys[source]; passed++) {
-                sources[passed + row] = untouched[passed];
+    private WeightedBatch putTogether(BatchShape shape, WeightedBatch all, BatchShape.Combined sum, boolean dropsNegatives) {
+        WeightedBatch sums = sum.rows();
+        var moves = new RowMoves(metCount + 1, sums.size());
+        var places = new int[sums.size()];
+        int next = mainFrom;
+        for (int key = 0, row = 0; key < metCount; next = metUntil[key++]) {
+            moves.addStretch(next, metFrom[key]);
+            for (; row < places.length && keys[summed[sum.newest()[row]]] == metKeys[key]; row++) {
+                places[row] = dropsNegatives && sums.weights()[row] < 0 ? -1 : moves.addRow(summed[sum.newest()[row]]);
             }
-            places[row] = passed + row;
-            sources[passed + row] = source;
         }
-        System.arraycopy(untouched, passed, sources, passed + places.length, untouchedCount - passed);
-        WeightedBatch result = all.select(sources, sources.length);
-        overwrite(result.weights(), places, sum.rows().weights());
+        moves.addStretch(next, mainUntil);
+        WeightedBatch result = moves.apply(all);
+        overwrite(result.weights(), places, sums.weights());
         for (int column = shape.width() - shape.totals(); column < shape.width(); column++) {
-            if (!(result.columns()[column] instanceof Vector.Longs totals)
-                    || !(sum.rows().columns()[column] instanceof Vector.Longs sums)) {
-                return null;
-            }
-            overwrite(totals.values(), places, sums.values());
+            overwrite(((Vector.Longs) result.columns()[column]).values(), places, ((Vector.Longs) sums.columns()[column]).values());
         }
         return result;
     }
 
     private static void overwrite(long[] target, int[] places, long[] values) {
         for (int row = 0; row < places.length; row++) {
-            target[places[row]] = values[row];
+            if (places[row] >= 0) {
+                target[places[row]] = values[row];
+            }
         }
     }
 }

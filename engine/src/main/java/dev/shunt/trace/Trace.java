@@ -1,5 +1,6 @@
 package dev.shunt.trace;
 
+import java.util.function.UnaryOperator;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.KeyedCursor;
@@ -76,7 +77,7 @@ public record Trace(BatchShape shape, List<Run> runs) {
     }
 
     private BatchCursor scan(PositionRange range, BitSet columns, ValueBounds bounds, WorkContext work) {
-        return withoutTombstones(sum(range, columns, bounds, work));
+        return withoutTombstones(sum(range, columns, cursor -> cursor.within(bounds).needingNoTombstones(), work));
     }
 
     /**
@@ -151,7 +152,7 @@ public record Trace(BatchShape shape, List<Run> runs) {
 
     /** All rows in order, and the tombstones among them. It is for writes that have yet to be laid over older rows. */
     public BatchCursor withTombstones(BitSet columns, WorkContext work) {
-        return sum(PositionRange.ALL, withEssential(columns), ValueBounds.NONE, work);
+        return sum(PositionRange.ALL, withEssential(columns), cursor -> cursor, work);
     }
 
     /** What a reader of these columns is sure to decode, besides the leading keys. */
@@ -168,15 +169,14 @@ public record Trace(BatchShape shape, List<Run> runs) {
         return all;
     }
 
-    private BatchCursor sum(PositionRange range, BitSet columns, ValueBounds bounds, WorkContext work) {
+    private BatchCursor sum(PositionRange range, BitSet columns, UnaryOperator<RangeCursor> options, WorkContext work) {
         if (runs.isEmpty()) {
             return () -> null;
         }
         if (runs.size() == 1 && range.isAll() && runs.getFirst() instanceof HeapRun run) {
             return run.scan(shape.width(), columns, work);
         }
-        return new RangeCursor(this, range, range.isAll() ? Integer.MAX_VALUE : RangeCursor.FIRST_ROWS, columns, work)
-                .within(bounds);
+        return options.apply(new RangeCursor(this, range, range.isAll() ? Integer.MAX_VALUE : RangeCursor.FIRST_ROWS, columns, work));
     }
 
     private BatchCursor withoutTombstones(BatchCursor sum) {
@@ -208,8 +208,8 @@ public record Trace(BatchShape shape, List<Run> runs) {
     public BatchCursor merge(List<Run> neighbours, WorkContext work) {
         var all = new BitSet();
         all.set(0, shape.width());
-        BatchCursor sum = new Trace(shape, neighbours).sum(PositionRange.ALL, all, ValueBounds.NONE, work);
-        return neighbours.getFirst().equals(runs.getFirst()) ? withoutTombstones(sum) : sum;
+        var some = new Trace(shape, neighbours);
+        return neighbours.getFirst().equals(runs.getFirst()) ? some.scan(PositionRange.ALL, all, work) : some.withTombstones(all, work);
     }
 
     /**

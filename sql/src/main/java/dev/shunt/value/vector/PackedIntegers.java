@@ -98,24 +98,53 @@ final class PackedIntegers {
 
     /** The same for codes. */
     void read(int[] rows, int from, int until, int[] into, int offset) {
-        int[] listed = rows == null ? Vectors.ascending(until) : rows;
-        for (int index = from; index < until; index++) {
-            into[offset + index - from] = (int) get(listed[index]);
+        int index = from;
+        for (; rows == null && 4 * bits <= MOST_UNALIGNED_BITS && index + 3 < until; index += 4) {
+            long word = bitsFrom((long) index * bits);
+            for (int place = 0; place < 4; place++, word >>>= bits) {
+                into[offset + index - from + place] = (int) (least + stride * (word & mask));
+            }
+        }
+        for (; index < until; index++) {
+            into[offset + index - from] = (int) get(rows == null ? index : rows[index]);
         }
     }
 
+    /** A load and its bounds check cost more than the arithmetic, so it takes as many as it can from each word. */
     private void readRange(int from, int until, long[] into, int shift) {
         int index = from;
-        for (; 4 * bits <= MOST_UNALIGNED_BITS && index + 3 < until; index += 4) {
-            long word = bitsFrom((long) index * bits);
-            into[shift + index] = least + stride * (word & mask);
-            into[shift + index + 1] = least + stride * (word >>> bits & mask);
-            into[shift + index + 2] = least + stride * (word >>> (2 * bits) & mask);
-            into[shift + index + 3] = least + stride * (word >>> (3 * bits) & mask);
+        if (4 * bits <= MOST_UNALIGNED_BITS) {
+            index = readInFours(from, until, into, shift);
+        } else if (2 * bits <= MOST_UNALIGNED_BITS) {
+            index = readInPairs(from, until, into, shift);
         }
         for (; index < until; index++) {
             into[shift + index] = get(index);
         }
+    }
+
+    private int readInFours(int from, int until, long[] into, int shift) {
+        int index = from;
+        for (; index + 3 < until; index += 4) {
+            long word = bitsFrom((long) index * bits);
+            into[shift + index] = least + stride * (word & mask);
+            word >>>= bits;
+            into[shift + index + 1] = least + stride * (word & mask);
+            word >>>= bits;
+            into[shift + index + 2] = least + stride * (word & mask);
+            into[shift + index + 3] = least + stride * (word >>> bits & mask);
+        }
+        return index;
+    }
+
+    private int readInPairs(int from, int until, long[] into, int shift) {
+        int index = from;
+        for (; index + 1 < until; index += 2) {
+            long word = bitsFrom((long) index * bits);
+            into[shift + index] = least + stride * (word & mask);
+            into[shift + index + 1] = least + stride * (word >>> bits & mask);
+        }
+        return index;
     }
 
     /** As {@link PackedColumns#find}. */
@@ -190,7 +219,18 @@ final class PackedIntegers {
         long word = 0;
         int used = 0;
         long carried = bits == Long.SIZE ? 0 : -1;
-        for (int index = from; index < until; index++) {
+        int index = from;
+        // Each store waits for the one before, so it takes two numbers where they fit.
+        for (; 2 * bits <= MOST_UNALIGNED_BITS && index + 1 < until; index += 2) {
+            long first = ((values[index] - least) >>> twos) * inverse;
+            word |= (first | ((values[index + 1] - least) >>> twos) * inverse << bits) << used;
+            used += 2 * bits;
+            LONG.set(bytes, at, word);
+            at += used >>> 3;
+            word >>>= used & ~7;
+            used &= 7;
+        }
+        for (; index < until; index++) {
             word |= (((values[index] - least) >>> twos) * inverse) << used;
             used += bits;
             LONG.set(bytes, at, word);

@@ -112,7 +112,7 @@ public final class Vectors {
     }
 
     /** Null if a filter has left none, as the quickest paths are those for vectors without flags. */
-    static boolean[] selectNulls(boolean[] nulls, int[] rows, int count) {
+    public static boolean[] selectNulls(boolean[] nulls, int[] rows, int count) {
         if (nulls == null) {
             return null;
         }
