@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Partitioner;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import java.math.BigDecimal;
@@ -34,7 +35,7 @@ public final class KeyHashes {
         if (longs == null) {
             long bits = 0;
             for (int row = 0; row < hashes.length; row++) {
-                bits = row > 0 && ValueOrder.isIdentical(column, row - 1, row) ? bits : bitsOf(column.get(row));
+                bits = row > 0 && ValueOrder.isIdentical(column, row - 1, row) ? bits : bitsOf(column, row);
                 hashes[row] = mix(hashes[row], bits);
             }
             return;
@@ -45,6 +46,12 @@ public final class KeyHashes {
             hashes[row] =
                     mix(hashes[row], longs.isNull(row) ? OF_NULL : numeric ? withoutZeros(values[row]) : values[row]);
         }
+    }
+
+    private static long bitsOf(Vector column, int row) {
+        return column instanceof Utf8Vector texts && !texts.isNull(row)
+                ? texts.stringHashCode(row)
+                : bitsOf(column.get(row));
     }
 
     private static long bitsOf(Object value) {

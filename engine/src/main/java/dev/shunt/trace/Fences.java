@@ -141,7 +141,8 @@ final class Fences {
      * The same for the candidates from one on, each in its own fences. Where keys are sparse, nearly each is in another page.
      * Each loop takes one step for all keys, so that their cache misses overlap.
      */
-    static void locateEach(Candidates candidates, int from, Fences[] each, IntFunction<IntFunction<byte[]>> firstPositions) {
+    static void locateEach(
+            Candidates candidates, int from, Fences[] each, IntFunction<IntFunction<byte[]>> firstPositions) {
         EncodedKeys keys = candidates.keys.encoded();
         long[] wanted = candidates.scratch;
         var below = new int[each.length];
@@ -162,7 +163,8 @@ final class Fences {
         }
         for (int place = 0; place < each.length; place++) {
             int block = below[place];
-            candidates.blocks[from + place] = block + 1 < words[place].length && words[place][block + 1] == wanted[place]
+            candidates.blocks[from + place] = block + 1 < words[place].length
+                            && words[place][block + 1] == wanted[place]
                     ? each[place].breakTie(block, keys, candidates.indexes[from + place], firstPositions.apply(place))
                     : block;
         }

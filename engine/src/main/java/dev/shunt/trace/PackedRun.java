@@ -1,6 +1,5 @@
 package dev.shunt.trace;
 
-import java.util.Arrays;
 import dev.shunt.batch.EncodedKeys;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.Positions;
@@ -9,6 +8,7 @@ import dev.shunt.batch.ValueBounds;
 import dev.shunt.value.vector.PackedColumns;
 import dev.shunt.work.WorkFailure;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;

@@ -1,12 +1,12 @@
 package dev.shunt.trace;
 
-import java.util.stream.IntStream;
-import java.util.Arrays;
-import dev.shunt.value.vector.Vectors;
-import dev.shunt.value.LongForm;
 import dev.shunt.batch.WeightedBatch;
+import dev.shunt.value.LongForm;
 import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
+import java.util.Arrays;
+import java.util.stream.IntStream;
 
 /**
  * Rearranges rows within their own arrays, which nobody else may have yet. Long stretches keep their order and move as a whole, and single rows are
@@ -64,7 +64,9 @@ final class RowMoves {
         }
         order = IntStream.concat(
                         IntStream.range(0, stretches).filter(stretch -> to[stretch] < from[stretch]),
-                        IntStream.range(0, stretches).map(index -> stretches - 1 - index).filter(stretch -> to[stretch] > from[stretch]))
+                        IntStream.range(0, stretches)
+                                .map(index -> stretches - 1 - index)
+                                .filter(stretch -> to[stretch] > from[stretch]))
                 .toArray();
         var columns = new Vector[rows.columns().length];
         Arrays.setAll(columns, column -> rows.columns()[column] == null ? null : apply(rows.columns()[column]));
@@ -93,7 +95,9 @@ final class RowMoves {
         return switch (vector) {
             case Vector.Longs(LongForm form, long[] values, boolean[] nulls) -> {
                 apply(values);
-                yield nulls == null ? vector : new Vector.Longs(form, values, Vectors.selectNulls(nulls, allSources(), size));
+                yield nulls == null
+                        ? vector
+                        : new Vector.Longs(form, values, Vectors.selectNulls(nulls, allSources(), size));
             }
             case Utf8Vector texts -> {
                 apply(texts.spans());

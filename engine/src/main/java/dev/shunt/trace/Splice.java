@@ -1,7 +1,7 @@
 package dev.shunt.trace;
 
-import dev.shunt.batch.Combine;
 import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.Combine;
 import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.ValueOrder;
@@ -67,10 +67,12 @@ final class Splice {
             return null;
         }
         WeightedBatch all = found.decode(columns);
-        BatchShape.Combined sum = found.select(splice.summed, splice.summedCount).sum(columns);
+        BatchShape.Combined sum =
+                found.select(splice.summed, splice.summedCount).sum(columns);
         for (int column = shape.width() - shape.totals(); column < shape.width(); column++) {
             // A total has outgrown its longs.
-            if (!(all.columns()[column] instanceof Vector.Longs && sum.rows().columns()[column] instanceof Vector.Longs)) {
+            if (!(all.columns()[column] instanceof Vector.Longs
+                    && sum.rows().columns()[column] instanceof Vector.Longs)) {
                 return null;
             }
         }
@@ -143,7 +145,8 @@ final class Splice {
         summedCount = count;
     }
 
-    private WeightedBatch putTogether(BatchShape shape, WeightedBatch all, BatchShape.Combined sum, boolean dropsNegatives) {
+    private WeightedBatch putTogether(
+            BatchShape shape, WeightedBatch all, BatchShape.Combined sum, boolean dropsNegatives) {
         WeightedBatch sums = sum.rows();
         var moves = new RowMoves(metCount + 1, sums.size());
         var places = new int[sums.size()];
@@ -158,7 +161,10 @@ final class Splice {
         WeightedBatch result = moves.apply(all);
         overwrite(result.weights(), places, sums.weights());
         for (int column = shape.width() - shape.totals(); column < shape.width(); column++) {
-            overwrite(((Vector.Longs) result.columns()[column]).values(), places, ((Vector.Longs) sums.columns()[column]).values());
+            overwrite(
+                    ((Vector.Longs) result.columns()[column]).values(),
+                    places,
+                    ((Vector.Longs) sums.columns()[column]).values());
         }
         return result;
     }

@@ -1,6 +1,5 @@
 package dev.shunt.trace;
 
-import java.util.function.UnaryOperator;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.KeyedCursor;
@@ -15,6 +14,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * One shard's rows of one part of a store: the sum of some runs.
@@ -77,7 +77,8 @@ public record Trace(BatchShape shape, List<Run> runs) {
     }
 
     private BatchCursor scan(PositionRange range, BitSet columns, ValueBounds bounds, WorkContext work) {
-        return withoutTombstones(sum(range, columns, cursor -> cursor.within(bounds).needingNoTombstones(), work));
+        return withoutTombstones(
+                sum(range, columns, cursor -> cursor.within(bounds).needingNoTombstones(), work));
     }
 
     /**
@@ -176,7 +177,8 @@ public record Trace(BatchShape shape, List<Run> runs) {
         if (runs.size() == 1 && range.isAll() && runs.getFirst() instanceof HeapRun run) {
             return run.scan(shape.width(), columns, work);
         }
-        return options.apply(new RangeCursor(this, range, range.isAll() ? Integer.MAX_VALUE : RangeCursor.FIRST_ROWS, columns, work));
+        return options.apply(new RangeCursor(
+                this, range, range.isAll() ? Integer.MAX_VALUE : RangeCursor.FIRST_ROWS, columns, work));
     }
 
     private BatchCursor withoutTombstones(BatchCursor sum) {
@@ -209,7 +211,9 @@ public record Trace(BatchShape shape, List<Run> runs) {
         var all = new BitSet();
         all.set(0, shape.width());
         var some = new Trace(shape, neighbours);
-        return neighbours.getFirst().equals(runs.getFirst()) ? some.scan(PositionRange.ALL, all, work) : some.withTombstones(all, work);
+        return neighbours.getFirst().equals(runs.getFirst())
+                ? some.scan(PositionRange.ALL, all, work)
+                : some.withTombstones(all, work);
     }
 
     /**

@@ -118,6 +118,8 @@ public final class ColumnPacker {
             out.writeByte(PackedColumns.DICTIONARY);
             packCodes(distinct.codes(), 0, until - from, out);
             packValues(distinct.values(), 0, distinct.count(), out);
+            // Values that repeat in a batch may yet be too far apart to meet in a block.
+            repeats[column] = distinct.count() <= (until - from) * 7L / 8;
         } else if (repeats[column] && vector instanceof Vector.Coded coded) {
             var dictionary = new Dictionary();
             out.writeByte(PackedColumns.DICTIONARY);
@@ -156,8 +158,8 @@ public final class ColumnPacker {
 
     /** Returns its length. A short one would not be worth joining to each text again. */
     private static int packPrefix(Utf8Vector texts, int from, int until, ByteWriter out) {
-        long span = texts == null || until - from < 2 ? 0 : texts.sharedPrefix(null, from, until);
-        int units = (int) span < LEAST_PREFIX_BYTES ? 0 : Math.min((int) span / PackedColumns.PREFIX_UNIT, 0xFF);
+        long span = texts == null || until - from < 2 ? 0 : texts.sharedPrefix(null, from, until, LEAST_PREFIX_BYTES);
+        int units = Math.min((int) span / PackedColumns.PREFIX_UNIT, 0xFF);
         out.writeByte(units);
         if (units > 0) {
             out.writeBytes(texts.bytes(), (int) (span >>> Integer.SIZE), units * PackedColumns.PREFIX_UNIT);

@@ -6,12 +6,14 @@ package dev.shunt.value.vector;
  */
 final class CommonValues {
     private static final int MOST_VALUES = 512;
-    private static final int MOST_HEAP_BYTES_OF_VALUE = 128;
+    private static final int MOST_HEAP_BYTES_OF_VALUE = 512;
+    private static final int MOST_HEAP_BYTES = 64 << 10;
 
     /** How many vectors are not even tried after one did not fit. */
     private static final int MOST_PAUSE = 64;
 
     private final Dictionary values = new Dictionary();
+    private long heapBytes;
     private int pause;
     private int nextPause;
 
@@ -35,7 +37,7 @@ final class CommonValues {
     private int[] admit(Vector.Coded vector, int rows) {
         var own = new Dictionary();
         int[] codes = own.codesOf(vector, 0, rows);
-        if (!fits(own, rows)) {
+        if (!tryMakeRoom(own, rows)) {
             return null;
         }
         var renumbered = new int[own.size()];
@@ -48,14 +50,20 @@ final class CommonValues {
         return codes;
     }
 
-    private boolean fits(Dictionary own, int rows) {
+    private boolean tryMakeRoom(Dictionary own, int rows) {
         int room = Math.min(MOST_VALUES - values.size(), rows / 2);
+        long bytes = heapBytes;
         for (int code = 0; code < own.size(); code++) {
             Object value = own.get(code);
-            if (values.find(value) < 0 && (--room < 0 || Vectors.heapBytes(value) > MOST_HEAP_BYTES_OF_VALUE)) {
-                return false;
+            if (values.find(value) < 0) {
+                long more = Vectors.heapBytes(value);
+                bytes += more;
+                if (--room < 0 || more > MOST_HEAP_BYTES_OF_VALUE || bytes > MOST_HEAP_BYTES) {
+                    return false;
+                }
             }
         }
+        heapBytes = bytes;
         return true;
     }
 

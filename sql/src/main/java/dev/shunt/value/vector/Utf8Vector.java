@@ -110,22 +110,27 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
         return sharedBytes(start, other, otherStart, length) == length;
     }
 
-    /** The span of the bytes with which the texts of {@code rows[from]} up to {@code rows[until]} all begin. Null stands for all rows. */
-    long sharedPrefix(int[] rows, int from, int until) {
+    /** The span of the bytes with which the texts of {@code rows[from]} up to {@code rows[until]} all begin. Null stands for all rows.
+     * It is empty if there are fewer than {@code least}. */
+    long sharedPrefix(int[] rows, int from, int until, int least) {
         int shared = MOST_TEXT_BYTES;
         int first = -1;
-        for (int place = from; place < until && shared > 0; place++) {
+        for (int place = from; place < until && shared >= least; place++) {
             int row = rows == null ? place : rows[place];
             if (!isNull(row)) {
                 first = first < 0 ? start(row) : first;
                 shared = sharedBytes(first, this, start(row), Math.min(shared, length(row)));
             }
         }
-        return first < 0 ? 0 : span(first, shared);
+        return first < 0 || shared < least ? 0 : span(first, shared);
     }
 
     /** Of at most so many. */
     private int sharedBytes(int start, Utf8Vector other, int otherStart, int most) {
+        if (most > 3 * Long.BYTES) {
+            int differs = Arrays.mismatch(bytes, start, start + most, other.bytes, otherStart, otherStart + most);
+            return differs < 0 ? most : differs;
+        }
         for (int at = 0; at < most; at += Long.BYTES) {
             long differences = word(start + at) ^ other.word(otherStart + at);
             if (differences != 0) {
@@ -149,7 +154,7 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
      * Returns whether only equal texts have equal keys.
      */
     public boolean takeSortKeys(int[] rows, int from, int until, long[] keys) {
-        int shared = (int) sharedPrefix(rows, from, until);
+        int shared = (int) sharedPrefix(rows, from, until, 1);
         boolean whole = true;
         for (int place = from; place < until; place++) {
             int row = rows[place];
@@ -196,6 +201,27 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
                     * 0x9E3779B97F4A7C15L;
         }
         return (int) HashCommon.mix(hash);
+    }
+
+    /** That of its string, which is made only if the text is not ASCII. The row must not be NULL. */
+    public int stringHashCode(int row) {
+        int hash = 0;
+        int seen = 0;
+        int at = start(row);
+        int end = at + length(row);
+        for (; at + 3 < end; at += 4) {
+            seen |= bytes[at] | bytes[at + 1] | bytes[at + 2] | bytes[at + 3];
+            hash = 31 * 31 * 31 * 31 * hash
+                    + 31 * 31 * 31 * bytes[at]
+                    + 31 * 31 * bytes[at + 1]
+                    + 31 * bytes[at + 2]
+                    + bytes[at + 3];
+        }
+        for (; at < end; at++) {
+            seen |= bytes[at];
+            hash = 31 * hash + bytes[at];
+        }
+        return seen < 0 ? get(row).hashCode() : hash;
     }
 
     /** With the 26 ASCII letters from one on in their other case. */
