@@ -18,6 +18,10 @@ Views are planned as if the new table were live and full. Their backfills then w
 A copy gives the table another identity, so every view below it is computed again. A test of the rows is enough unless the key changes: narrowed values are stored as they were, and
 others [move to a new slot](base-columns.md). The planner may assume `NOT NULL` in hidden state while a NULL is still there, since a store is a function of its inputs, and is right once they fit.
 
+## Splits
+A split is a copy whose source stays. Its way back needs a join, so a copy reads any source of the dataflow: a merge is a full join, whose unmatched rows do not fit.
+`CREATE TABLE ... AS SELECT` would be more general, but could not be turned round for `revert`, nor tell that a dropped column has only moved. Like a rename it is a comment, so the file stays valid in PostgreSQL.
+
 ## The cut-over
 The swap needs two things of every logged write to the table. It must have been through the check. And it must be in a checkpoint, since a replay runs under the version that is live by
 then: it would drop a write to a store that has gone, or feed a NULL that was later mended to a `count(x)` that has become a `count(*)`.
@@ -27,6 +31,10 @@ then: it would drop a write to a store that has gone, or feed a NULL that was la
 | Check each write at its gateway, under both definitions | It cannot see collisions, and would refuse writes for a change that may be cancelled |
 | Keep the old table and its edge until a checkpoint has passed the swap | Writers must still wait for the check's epoch. It saves a checkpoint's time, for a table with two kinds of input |
 | **Hold the table's writers for an epoch and a checkpoint** | The ledger voids a swap unless both hold, so the pause itself is only in the coordinator's memory, and a failover needs no care |
+
+## Sources
+A source's position names a table by its store. The swap carries the source's record under the new number, as it carries a new declaration, so no reset is needed.
+A wrong first guess was that a cast to text needs nothing of the source. But `true` is cast to `'true'` and sent as `t`, so such a column now counts as rounded, and is read again.
 
 ## Tests
 `TableChangesTest` runs each kind against PostgreSQL, with batches of 1 to 8 rows, failovers and missed epochs. `RandomFaultsTest` copies two tables and narrows a third through storms, with

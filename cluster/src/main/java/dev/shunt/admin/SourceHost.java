@@ -60,10 +60,10 @@ public interface SourceHost {
     Map<String, SourceSpec> declared();
 
     /**
-     * The source offsets by which a swap makes these edits. Their readers are held back for a moment, so that a busy one
+     * The source offsets by which a swap makes these edits, and tells sources of their changed tables. Their readers are held back for a moment, so that a busy one
      * cannot void that swap again and again. Does not block.
      */
-    List<SourceOffset> prepareSwap(List<DeclarationEdit> edits);
+    List<SourceOffset> prepareSwap(List<DeclarationEdit> edits, Catalog live, Catalog next);
 
     /** Blocks while it asks the origins. */
     SourceApi.SourceChanges check(SourceApi.CheckSources request);

@@ -671,7 +671,7 @@ public final class Ledger implements LogApplier {
                 .orElse(true);
         Verdict verdict =
                 transactions.areNext(sources) && !isOvertaken && isSettled ? moveTo(state.swap(step)) : Verdict.VOID;
-        if (verdict.applied() && !edits.isEmpty()) {
+        if (verdict.applied()) {
             transactions.moveSourceOffsets(sources);
             sinks = DeclaredSink.edited(sinks, edits);
         }

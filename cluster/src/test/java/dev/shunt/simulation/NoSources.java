@@ -95,7 +95,7 @@ final class NoSources implements SourceHost {
     }
 
     @Override
-    public List<SourceOffset> prepareSwap(List<DeclarationEdit> edits) {
+    public List<SourceOffset> prepareSwap(List<DeclarationEdit> edits, Catalog live, Catalog next) {
         return List.of();
     }
 

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.planner.PlannerRig.Write;
 import dev.shunt.planner.tables.RefitPlanning;
@@ -12,12 +13,15 @@ import dev.shunt.testing.RandomSizes;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Tables that change under random writes, failovers and missed epochs. PostgreSQL says which rows do not fit, and what all views hold. */
 class TableChangesTest {
@@ -83,30 +87,14 @@ class TableChangesTest {
     void aTableChangesAndGoesBackOnceItsRowsFit(Edit edit) throws SQLException {
         for (int seed = FIRST; seed < FIRST + SEEDS; seed++) {
             var random = new Random(31L * seed + edit.ordinal());
-            Postgres.execute(
-                    postgres,
-                    "DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE TABLE t (%s); %s"
-                            .formatted(COLUMNS, REST.lines().findFirst().orElseThrow()));
-            try (var rig = new PlannerRig(postgres, graph(COLUMNS))) {
-                rig.sized(RandomSizes.of(seed));
-                rig.epoch(writes(random, 60), 0);
+            try (PlannerRig rig = start(seed, random)) {
                 Plan plan = rig.begin(graph(edit.columns), PlannerRig.RETAINING);
                 assertThat(plan.tables().getFirst().changeClass()).isEqualTo(edit.cost);
-                if (seed % 2 == 0) {
-                    rig.failOverBetweenRanges();
-                }
-                for (int epoch = 0; epoch < 8; epoch++) {
-                    if (seed % 3 == 0 && random.nextInt(3) == 0) {
-                        rig.missedEpoch(writes(random, 6), 4);
-                    } else {
-                        rig.epoch(writes(random, 6), 4);
-                    }
-                }
-                rig.fill();
+                fillUnderWrites(rig, seed, () -> writes(random, 6));
                 for (int epoch = 0; epoch < 3; epoch++) {
-                    requireVerdict(rig.epoch(writes(random, 6), 0).failures(), plan, edit);
+                    requireVerdict(rig.epoch(writes(random, 6), 0).failures(), plan, edit.misfits);
                     List<Write> mend = List.of(new Write("t", "DELETE FROM t WHERE " + edit.misfits));
-                    requireVerdict(rig.epoch(mend, 0).failures(), plan, edit);
+                    requireVerdict(rig.epoch(mend, 0).failures(), plan, edit.misfits);
                 }
                 rig.verify("before the swap of seed " + seed);
                 swap(rig, plan, edit.columns);
@@ -126,10 +114,97 @@ class TableChangesTest {
         }
     }
 
-    private static void requireVerdict(List<RowFailure> failures, Plan plan, Edit edit) throws SQLException {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2, 3, 4, 6, 8})
+    void aTableIsSplitByItsKeyAndByAnotherAndMergedAgain(int seed) throws SQLException {
+        String parts = """
+                CREATE TABLE t (id INT PRIMARY KEY, k INT NOT NULL, x BIGINT);
+                CREATE TABLE notes /* split from t */ (id INT PRIMARY KEY, s TEXT);
+                CREATE TABLE prices /* a comment */ /* split from t */ (x BIGINT PRIMARY KEY, n NUMERIC(7,2));
+                CREATE TABLE u (id INT PRIMARY KEY, t INT);
+                CREATE MATERIALIZED VIEW totals AS
+                  SELECT k, count(s) AS ss, sum(n) AS n FROM t JOIN notes USING (id) LEFT JOIN prices USING (x) GROUP BY k;
+                CREATE MATERIALIZED VIEW plain AS SELECT * FROM prices;
+                """;
+        String misfits =
+                "(x IS NULL AND n IS NOT NULL) OR EXISTS (SELECT FROM t o WHERE o.x = t.x AND o.id < t.id AND o.n IS DISTINCT FROM t.n)";
+        var careful = new PlanOptions(false, false, false, Optional.empty());
+        var random = new Random(seed);
+        try (PlannerRig rig = start(seed, random)) {
+            GraphVersion whole = rig.live();
+            Plan split = rig.begin(List.of(new SourceFile("graph.sql", parts)), careful);
+            fillUnderWrites(rig, seed, () -> writes(random, 6));
+            requireVerdict(rig.epoch(writes(random, 6), 0).failures(), split, misfits);
+            requireVerdict(
+                    rig.epoch(List.of(new Write("t", "DELETE FROM t WHERE " + misfits)), 0)
+                            .failures(),
+                    split,
+                    misfits);
+            rig.swap(split);
+            Postgres.execute(postgres, """
+                    CREATE TABLE notes AS SELECT id, s FROM t;
+                    CREATE TABLE prices AS SELECT DISTINCT x, n FROM t WHERE x IS NOT NULL;
+                    ALTER TABLE t DROP s, DROP n""");
+            rig.epoch(List.of(new Write("notes", "DELETE FROM notes WHERE id % 5 = 0")), 0);
+            rig.verify("after the split");
+
+            Plan back = rig.begin(Reversal.sources(rig.live(), whole), careful);
+            fillUnderWrites(
+                    rig,
+                    seed,
+                    () -> List.of(
+                            new Write("t", "DELETE FROM t WHERE id = " + random.nextInt(50)),
+                            new Write("prices", "UPDATE prices SET n = n + 1 WHERE x = " + random.nextInt(12))));
+            assertThat(rig.epoch(List.of(new Write("notes", "INSERT INTO notes VALUES (99, 'alone')")), 0)
+                            .failures())
+                    .anySatisfy(failure -> assertThat(failure.message()).contains("has no row in t"));
+            List<Write> mend = List.of(
+                    new Write("notes", "DELETE FROM notes WHERE id NOT IN (SELECT id FROM t)"),
+                    new Write("prices", "DELETE FROM prices WHERE NOT EXISTS (SELECT FROM t WHERE t.x = prices.x)"));
+            assertThat(rig.epoch(mend, 0).failures()).isEmpty();
+            rig.swap(back);
+            Postgres.execute(postgres, """
+                    ALTER TABLE t ADD n NUMERIC(7,2), ADD s TEXT;
+                    UPDATE t SET n = (SELECT n FROM prices WHERE prices.x = t.x), s = (SELECT s FROM notes WHERE notes.id = t.id)""");
+            rig.epoch(writes(random, 10), 0);
+            rig.verify("after the merge");
+
+            assertThat(new Planner()
+                            .plan(rig.live(), Reversal.sources(rig.live(), split.next()), careful, 10_000)
+                            .work())
+                    .containsKeys("notes", "prices");
+        }
+    }
+
+    private static PlannerRig start(int seed, Random random) throws SQLException {
+        Postgres.execute(
+                postgres,
+                "DROP SCHEMA public CASCADE; CREATE SCHEMA public; CREATE TABLE t (%s); %s"
+                        .formatted(COLUMNS, REST.lines().findFirst().orElseThrow()));
+        var rig = new PlannerRig(postgres, graph(COLUMNS));
+        rig.sized(RandomSizes.of(seed));
+        rig.epoch(writes(random, 60), 0);
+        return rig;
+    }
+
+    private static void fillUnderWrites(PlannerRig rig, int seed, Supplier<List<Write>> writes) throws SQLException {
+        if (seed % 2 == 0) {
+            rig.failOverBetweenRanges();
+        }
+        for (int epoch = 0; epoch < 8; epoch++) {
+            if (seed % 3 == 0 && (seed + epoch) % 4 == 0) {
+                rig.missedEpoch(writes.get(), 4);
+            } else {
+                rig.epoch(writes.get(), 4);
+            }
+        }
+        rig.fill();
+    }
+
+    private static void requireVerdict(List<RowFailure> failures, Plan plan, String misfits) throws SQLException {
         assertThat(failures.stream().map(RowFailure::check).anyMatch(RefitPlanning.checksOf(plan)::contains))
                 .as("whether a row is reported, of %s", failures)
-                .isEqualTo(!Postgres.query(postgres, "SELECT 1 FROM t WHERE " + edit.misfits)
+                .isEqualTo(!Postgres.query(postgres, "SELECT 1 FROM t WHERE " + misfits)
                         .isEmpty());
     }
 

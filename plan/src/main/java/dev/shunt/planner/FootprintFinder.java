@@ -125,6 +125,14 @@ final class FootprintFinder {
 
     /** In either version. */
     private Stream<String> inputsOf(String name) {
+        if (plans.getFirst().next().catalog().tables().containsKey(name)
+                && plans.getFirst().work().containsKey(name)) {
+            // It may be filled from other tables.
+            return plans.getFirst().tables().stream()
+                    .filter(change -> change.name().equals(name))
+                    .flatMap(change -> change.readsFrom().stream())
+                    .filter(live.catalog().tables()::containsKey);
+        }
         return Stream.of(live, plans.getFirst().next())
                 .flatMap(version -> Stream.ofNullable(version.views().get(name)))
                 .flatMap(view -> view.inputs().stream());

@@ -116,7 +116,7 @@ final class Planning {
         LiveState assumed = filled.isEmpty()
                 ? state
                 : new LiveState(live.catalog(), live.dataflow().with(filled), live.labels());
-        return RefitPlanning.addTo(planViews(sources, assumed), base.refits(), filled);
+        return RefitPlanning.addTo(planViews(sources, assumed), base.refits());
     }
 
     private Plan planViews(List<SourceFile> sources, LiveState state) {

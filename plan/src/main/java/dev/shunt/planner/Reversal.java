@@ -6,6 +6,7 @@ import dev.shunt.dataflow.Catalog.Writable;
 import dev.shunt.sql.parse.RenamingComments;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Finds the sources that lead back to an earlier version. */
@@ -24,7 +25,34 @@ public final class Reversal {
                     .filter(now -> now.store().id().equals(then.store().id()))
                     .forEach(now -> renamings.addAll(between(now, then)));
         }
+        List<Renaming> back = movesBack(live, earlier);
+        if (!back.isEmpty()) {
+            List<Renaming> written = RenamingComments.movesIn(earlier.sources());
+            back.stream().filter(move -> !written.contains(move)).forEach(renamings::add);
+        }
         return RenamingComments.write(earlier.sources(), renamings);
+    }
+
+    /** A table that has been split off since is merged again, and one that has been merged away is split off. */
+    private static List<Renaming> movesBack(GraphVersion live, GraphVersion earlier) {
+        Map<String, Writable> now = live.catalog().tables();
+        Map<String, Writable> then = earlier.catalog().tables();
+        if (now.keySet().equals(then.keySet())) {
+            return List.of();
+        }
+        var back = new ArrayList<Renaming>();
+        for (Renaming move : RenamingComments.movesIn(live.sources())) {
+            boolean isSplit = move.kind() == Renaming.Kind.SPLIT;
+            boolean isSince = isSplit ? !then.containsKey(move.table()) : !now.containsKey(move.formerName());
+            if (isSince && then.containsKey(move.formerName())) {
+                back.add(new Renaming(
+                        move.formerName(),
+                        Optional.empty(),
+                        move.table(),
+                        isSplit ? Renaming.Kind.MERGED : Renaming.Kind.SPLIT));
+            }
+        }
+        return back;
     }
 
     private static List<Renaming> between(Writable now, Writable then) {

@@ -33,6 +33,7 @@ import dev.shunt.sources.kafka.TopicSample;
 import dev.shunt.sources.postgres.KeptSlots;
 import dev.shunt.sources.postgres.PostgresReader;
 import dev.shunt.sources.postgres.RangeSample;
+import dev.shunt.sources.sink.ChangedTable;
 import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceBuffers;
@@ -52,6 +53,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 
 /** Keeps a {@link Runner} going for each source in the log, and the clock, and expiry. Changes which sources there are. */
 public final class Sources implements SourceHost {
@@ -245,11 +247,34 @@ public final class Sources implements SourceHost {
     }
 
     @Override
-    public List<SourceOffset> prepareSwap(List<DeclarationEdit> edits) {
-        return edits.stream()
+    public List<SourceOffset> prepareSwap(List<DeclarationEdit> edits, Catalog live, Catalog next) {
+        List<ChangedTable> tables = ChangedTable.between(live, next);
+        UnaryOperator<Optional<SourceRecord>> told = record -> record.map(found -> after(tables, found));
+        var offsets = new TreeMap<String, SourceOffset>();
+        edits.stream()
                 .filter(edit -> edit.kind() == DeclarationEdit.Kind.SOURCE)
-                .map(edit -> register.reserve(edit.name(), record -> redeclare(edit.name(), record, edit.source())))
-                .toList();
+                .forEach(edit -> offsets.put(
+                        edit.name(),
+                        register.reserve(
+                                edit.name(), record -> redeclare(edit.name(), told.apply(record), edit.source()))));
+        for (String name : tables.isEmpty() ? List.<String>of() : register.names()) {
+            Optional<SourceRecord> record = register.read(name).record();
+            if (!told.apply(record).equals(record)) {
+                offsets.computeIfAbsent(name, _ -> register.reserve(name, told));
+            }
+        }
+        return List.copyOf(offsets.values());
+    }
+
+    private static SourceRecord after(List<ChangedTable> tables, SourceRecord before) {
+        SourceRecord record = before;
+        for (ChangedTable table : tables) {
+            record = table.applyTo(record);
+            if (table.isCopied() && record.spec().kind() == SourceSpec.Kind.POSTGRES) {
+                record = PostgresReader.withoutFillOf(table.newId(), record);
+            }
+        }
+        return record;
     }
 
     @Override

@@ -9,6 +9,7 @@ import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.ClusterState;
@@ -301,13 +302,22 @@ public final class Migrations {
     }
 
     private Step swap(RunningMigration ready, Swaps.Finding.Valid merge) {
-        List<SourceOffset> sources = term.sources().prepareSwap(ready.declarationEdits());
+        List<SourceOffset> sources = term.sources()
+                .prepareSwap(
+                        ready.declarationEdits(), term.state().journal().live().catalog(), tablesAfter(ready));
         return new Step.Swap(
                 ready.migration().id(),
                 term.loop().wallMillis(),
                 merge.text(),
                 Optional.of(sources).filter(all -> !all.isEmpty()),
                 timelines.untilTheSwap(ready.migration().id()));
+    }
+
+    /** Only those that it changes. The others may have changed since it was planned. */
+    private static Catalog tablesAfter(RunningMigration ready) {
+        var tables = new HashMap<>(ready.plan().next().catalog().tables());
+        tables.keySet().retainAll(ready.migration().footprint().changed());
+        return new Catalog(tables, Map.of());
     }
 
     MigrationReport report(long migration) {

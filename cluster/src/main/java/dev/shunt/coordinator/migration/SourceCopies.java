@@ -54,19 +54,22 @@ record SourceCopies(
         GraphVersion next = planned.plan().next();
         for (var entry : sourceByTable(after, next.catalog()).entrySet()) {
             String table = entry.getKey();
-            StoreId store = storeOf(table, next.catalog());
-            if (live.catalog().tables().containsKey(table) && !store.equals(storeOf(table, live.catalog()))) {
-                return refusing(
-                        "Cannot change the key of %s, as it follows source %s.\nNothing was changed. Follow its origin into a new table, in a source of its own, and then drop this one."
-                                .formatted(table, entry.getValue()));
+            Catalog.Writable wanted = next.catalog().tables().get(table);
+            Optional<Catalog.Writable> old = live.catalog().counterpartOf(wanted);
+            Optional<String> unfit =
+                    planned.plan().work().containsKey(table) ? obstacleToFilling(old, wanted) : Optional.empty();
+            if (unfit.isPresent()) {
+                return refusing("%s follows source %s, so %s.\nNothing was changed."
+                        .formatted(table, entry.getValue(), unfit.get()));
             }
+            StoreId store = old.orElse(wanted).store().id();
             String source = followed.getOrDefault(store, entry.getValue());
             Optional<FirstCopy> state =
                     Optional.ofNullable(followed.get(store)).map(_ -> sources.firstCopyOf(source, store));
             if (state.filter(FirstCopy.Done.class::isInstance).isPresent()) {
                 continue;
             }
-            var readers = new TreeSet<>(viewsOver(store, next));
+            var readers = new TreeSet<>(viewsOver(wanted.store().id(), next));
             viewsOver(store, live).forEach(readers::remove);
             if (readers.isEmpty()) {
                 continue;
@@ -115,6 +118,25 @@ record SourceCopies(
                         .map(why -> "Source %s cannot copy what it is to follow: %s.\nNothing was changed."
                                 .formatted(added.source(), why)))
                 .findFirst();
+    }
+
+    /** The rows of a source's table can be copied under another key, but only the source can give it other rows or values. */
+    private static Optional<String> obstacleToFilling(Optional<Catalog.Writable> live, Catalog.Writable next) {
+        if (live.isEmpty()) {
+            return Optional.of(
+                    "it cannot be split from another table. Leave out the comment, and the source copies its rows");
+        } else if (live.get().store().id().equals(next.store().id())) {
+            return Optional.empty();
+        } else if (live.get().definition().hasRowId() != next.definition().hasRowId()) {
+            return Optional.of(
+                    "it cannot gain or lose its key. Follow its origin into a new table, in a source of its own");
+        }
+        return Optional.of(
+                        "its key cannot change together with a new column. Add the column first, or follow its origin into a new table, in a source of its own")
+                .filter(_ -> !live.get()
+                        .namesByFirstSlot()
+                        .values()
+                        .containsAll(next.namesByFirstSlot().values()));
     }
 
     private static SourceCopies refusing(String why) {

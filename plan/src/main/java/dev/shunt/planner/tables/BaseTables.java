@@ -1,5 +1,6 @@
 package dev.shunt.planner.tables;
 
+import static dev.shunt.planner.tables.Refit.keyNames;
 import static dev.shunt.planner.tables.Refit.names;
 
 import dev.shunt.algebra.ClockTables;
@@ -24,7 +25,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
-import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -38,6 +38,8 @@ public final class BaseTables {
 
     private final Catalog catalog;
     private final IntSupplier numbers;
+    private final Moves moves;
+    private final List<String> dropped;
     private final List<Refit> refits = new ArrayList<>();
     private final boolean allowDataLoss;
 
@@ -54,12 +56,14 @@ public final class BaseTables {
         this.allowDataLoss = allowDataLoss;
         this.liveSources = liveSources;
         var names = FormerNames.ofTables(desired, live.keySet(), this::isLive);
+        moves = new Moves(catalog, desired, names);
+        dropped = names.dropped();
         for (TableDefinition table : desired.tables()) {
             Writable before = live.get(names.liveName(table.name()));
             tables.put(table.name(), before == null ? create(table) : alter(before, table, desired));
         }
-        for (String name : names.dropped()) {
-            if (!ClockTables.has(name)) {
+        for (String name : dropped) {
+            if (!ClockTables.has(name) && !moves.keepsTable(live.get(name))) {
                 permitLoss("table " + name, names);
             }
             note(name, Action.DROP, "its rows are freed after the swap");
@@ -81,9 +85,8 @@ public final class BaseTables {
     /** Those that are not live, and have rows by the swap. */
     public List<Store.Table> filledStores() {
         return refits.stream()
+                .filter(Refit::fillsAStore)
                 .map(refit -> refit.table().store())
-                .filter(store -> catalog.tables().values().stream()
-                        .noneMatch(live -> live.store().id().equals(store.id())))
                 .toList();
     }
 
@@ -100,6 +103,10 @@ public final class BaseTables {
     }
 
     private Writable create(TableDefinition table) {
+        Optional<Writable> origin = moves.originOf(table);
+        if (origin.isPresent()) {
+            return split(table, origin.get());
+        }
         note(table.name(), Action.CREATE, "it starts empty");
         return inNewStore(
                 table, IntStream.range(0, table.columns().size()).boxed().toList());
@@ -135,7 +142,7 @@ public final class BaseTables {
             return before;
         }
         names.dropped().stream()
-                .filter(name -> !TableDefinition.isRowId(name))
+                .filter(name -> !TableDefinition.isRowId(name) && !moves.keepsColumn(before, table, name))
                 .forEach(name -> permitLoss("column " + table.name() + "." + name, names));
         List<Integer> positions = names(table).stream()
                 .map(name -> names(old).indexOf(names.liveName(name)))
@@ -144,46 +151,18 @@ public final class BaseTables {
         if (!old.name().equals(table.name())) {
             renamed.add("it was " + old.name());
         }
-        for (int column = 0; column < positions.size(); column++) {
-            String name = table.columns().get(column).name();
-            int position = positions.get(column);
-            requireValues(
-                    table, column, Optional.of(position).filter(at -> at >= 0).map(old.columns()::get));
-            if (!names.liveName(name).equals(name)) {
-                renamed.add(name + " was " + names.liveName(name));
-            }
-        }
-        if (keepsKey(old, table, positions)) {
+        names(table).stream()
+                .filter(name -> !names.liveName(name).equals(name))
+                .forEach(name -> renamed.add(name + " was " + names.liveName(name)));
+        List<Moves.Merge> merges = moves.mergesInto(table);
+        if (merges.isEmpty() && keepsKey(old, table, positions)) {
             return inPlace(before, table, positions, renamed);
         }
         if (!renamed.isEmpty()) {
-            throw new Refusal("Cannot change the key of %s together with a name (%s). Apply one, and then the other."
-                    .formatted(table.name(), renamed.getFirst()));
+            throw new Refusal("Cannot %s %s together with a name (%s). Apply one, and then the other."
+                    .formatted(merges.isEmpty() ? "change the key of" : "merge", table.name(), renamed.getFirst()));
         }
-        return copy(before, table);
-    }
-
-    private static void requireValues(TableDefinition table, int position, Optional<ColumnDefinition> old) {
-        ColumnDefinition column = table.columns().get(position);
-        String name = table.name() + "." + column.name();
-        if (old.isPresent()) {
-            var change = new TypeChange(old.get().type(), column.type());
-            change.obstacle().ifPresent(why -> {
-                throw new Refusal(
-                        "Cannot change %s from %s to %s: %s. Add a new column, fill it with UPDATE, and drop the old one."
-                                .formatted(
-                                        name,
-                                        change.from().sqlName(),
-                                        change.to().sqlName(),
-                                        why));
-            });
-        } else if (Refit.isRequired(table, position)
-                && column.defaultValue().value() == null
-                && !column.equals(TableDefinition.ROW_ID)) {
-            throw new Refusal(
-                    "Cannot add %s as NOT NULL: the rows that are there would have no value. Give it a DEFAULT."
-                            .formatted(name));
-        }
+        return copy(before, table, merges);
     }
 
     /** Rows are sorted and spread by their key as it is stored. */
@@ -232,22 +211,54 @@ public final class BaseTables {
         return after;
     }
 
-    private Writable copy(Writable before, TableDefinition table) {
+    private Writable copy(Writable before, TableDefinition table, List<Moves.Merge> merges) {
+        LiveRows rows = LiveRows.of(catalog, before);
+        var read = new ArrayList<>(List.of(before));
+        var reason = new StringBuilder("its rows are copied out of sight, " + describeKey(table));
+        for (Moves.Merge merge : merges) {
+            String other = merge.from().definition().name();
+            Optional<String> orphans = Optional.of(
+                            "a row of %s has no row in %s, and would be lost".formatted(other, table.name()))
+                    .filter(_ -> dropped.contains(other) && !allowDataLoss);
+            rows = rows.joinedWith(LiveRows.of(catalog, merge.from()), merge.columns(), orphans, numbers);
+            read.add(merge.from());
+            reason.append(", with %s from %s".formatted(String.join(", ", merge.columns()), other));
+        }
         Writable after = inNewStore(table, keyFirst(table));
         PeriodChanges.permit(before, after, allowDataLoss);
-        String key = table.hasRowId()
-                ? "without a key"
-                : table.primaryKey().stream()
-                        .map(names(table)::get)
-                        .collect(Collectors.joining(", ", "under the key (", ")"));
+        PeriodChanges.reason(before, after)
+                .ifPresent(more -> reason.append("; ").append(more));
+        String obstacle = merges.isEmpty() ? "its rows are stored by their key" : "its rows lack those values";
         note(
-                Refit.copying(catalog, before, after),
+                Refit.filling(Refit.Kind.COPIED, after, rows),
                 Action.ALTER,
                 ChangeClass.GREEN,
-                "its rows are copied out of sight, " + key,
-                "its rows are stored by their key",
-                List.of(before));
+                reason.toString(),
+                obstacle,
+                read);
         return after;
+    }
+
+    private Writable split(TableDefinition table, Writable origin) {
+        boolean oneForEach = table.hasRowId() || keyNames(table).containsAll(keyNames(origin.definition()));
+        Writable after = inNewStore(table, keyFirst(table));
+        note(
+                Refit.filling(
+                        oneForEach ? Refit.Kind.COPIED : Refit.Kind.DISTINCT, after, LiveRows.of(catalog, origin)),
+                Action.CREATE,
+                ChangeClass.BACKFILL,
+                "it starts with the %srows of %s, %s"
+                        .formatted(
+                                oneForEach ? "" : "distinct ",
+                                origin.definition().name(),
+                                describeKey(table)),
+                "it is split from a table with rows",
+                List.of(origin));
+        return after;
+    }
+
+    private static String describeKey(TableDefinition table) {
+        return table.hasRowId() ? "without a key" : "under the key (%s)".formatted(String.join(", ", keyNames(table)));
     }
 
     private static List<Integer> keyFirst(TableDefinition table) {

@@ -71,7 +71,8 @@ final class FormerNames {
     }
 
     private boolean counts(Renaming renaming, Predicate<Renaming> isLive) {
-        return live.contains(renaming.formerName())
+        return renaming.kind() == Renaming.Kind.RENAMED
+                && live.contains(renaming.formerName())
                 && !(desired.contains(renaming.formerName()) && isLive.test(renaming));
     }
 

@@ -1,15 +1,20 @@
 package dev.shunt.planner.tables;
 
+import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Catalog.Writable;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.planner.Refusal;
+import dev.shunt.planner.tables.LiveRows.Fault;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
@@ -17,18 +22,39 @@ import java.util.Collections;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.function.IntSupplier;
 
-/**
- * How the live rows become those of a table's next definition, and which of them cannot.
- *
- * @param identity the values that name a live row in a message
- * @param origins for each column of {@code table}, its live value. Empty if the column is new
- */
-public record Refit(Writable table, Source rows, List<Expression> identity, List<Optional<Origin>> origins) {
-    public record Origin(Expression value, boolean notNull) {}
+/** How live rows become those of a table's next definition, and which of them cannot. */
+public final class Refit {
+    enum Kind {
+        /** The table keeps its store. */
+        TESTED,
+        /** Each live row gives one. */
+        COPIED,
+        /** As from SELECT DISTINCT. A row in which all these columns are NULL gives none. */
+        DISTINCT
+    }
 
-    /** A row does not fit if the condition holds for it. {@code error} is as from FAILURE_OF. */
-    private record Fault(Expression condition, String error, Expression value) {}
+    private final Kind kind;
+    private final Writable table;
+    private final LiveRows rows;
+
+    /** For each of the table's columns. Empty if it is new. */
+    private final List<Optional<LiveRows.Column>> origins;
+
+    private final List<Fault> faults;
+
+    private Refit(Kind kind, Writable table, LiveRows rows, List<Optional<String>> liveNames) {
+        this.kind = kind;
+        this.table = table;
+        this.rows = rows;
+        origins = liveNames.stream().map(name -> name.map(rows.columns()::get)).toList();
+        faults = new ArrayList<>(rows.faults());
+        for (int column = 0; column < origins.size(); column++) {
+            addFaultsOf(column);
+        }
+    }
 
     /** For a table that keeps its store, in which a column is known by its first slot. */
     public static Refit inPlace(Catalog live, Writable before, Writable after) {
@@ -38,105 +64,150 @@ public record Refit(Writable table, Source rows, List<Expression> identity, List
                 .forEach((slot, name) -> liveNames.set(
                         names(after.definition()).indexOf(name),
                         Optional.ofNullable(before.namesByFirstSlot().get(slot))));
-        return of(live, before, after, liveNames);
+        return new Refit(Kind.TESTED, after, LiveRows.of(live, before), liveNames);
     }
 
-    /** For a table with a store of its own, in which a column is known by its name. */
-    static Refit copying(Catalog live, Writable before, Writable after) {
-        List<String> had = names(before.definition());
-        return of(
-                live,
-                before,
-                after,
-                names(after.definition()).stream()
-                        .map(name -> Optional.of(name).filter(had::contains))
-                        .toList());
-    }
-
-    private static Refit of(Catalog live, Writable before, Writable after, List<Optional<String>> liveNames) {
-        TableDefinition old = before.definition();
-        Flow read = live.relations().get(old.name()).flows().getFirst();
+    /** For a table with a new store, in which a column is known by its name. */
+    static Refit filling(Kind kind, Writable table, LiveRows rows) {
         return new Refit(
-                after,
-                read.source(),
-                old.primaryKey().stream().map(read.columns()::get).toList(),
-                liveNames.stream()
-                        .map(name -> name.map(names(old)::indexOf)
-                                .map(column -> new Origin(read.columns().get(column), isRequired(old, column))))
-                        .toList());
+                kind,
+                table,
+                rows,
+                names(table.definition()).stream().map(Optional::of).toList());
+    }
+
+    Writable table() {
+        return table;
+    }
+
+    boolean fillsAStore() {
+        return kind != Kind.TESTED;
     }
 
     /** Whether some row may not fit. */
-    public boolean testsRows() {
-        return !faults().isEmpty();
+    boolean testsRows() {
+        return !faults.isEmpty();
     }
 
-    /** Never NULL. */
+    /** Over the live row. It is never NULL. */
     public Expression misfits() {
-        return Expressions.or(faults().stream().map(Fault::condition).toList());
+        return Expressions.and(List.of(
+                counts(), Expressions.or(faults.stream().map(Fault::condition).toList())));
     }
 
-    /** The rows of a check: the first error of each row that does not fit, its identity, and the values that were tested. */
-    Flow failingRows() {
+    private Expression counts() {
+        return kind != Kind.DISTINCT
+                ? Expression.TRUE
+                : Expressions.or(origins.stream()
+                        .flatMap(Optional::stream)
+                        .map(origin -> Expressions.not(Calls.of(Function.IS_NULL, origin.value())))
+                        .toList());
+    }
+
+    /** The hidden stores that it takes, each after its inputs. The live rows are scanned once for all that read them. */
+    List<Store.Derived> stores(IntSupplier numbers) {
+        var stores = new ArrayList<>(rows.stores());
+        int fill = numbers.getAsInt();
+        if (testsRows()) {
+            stores.add(new Store.Check(
+                    new StoreId(numbers.getAsInt()), RefitPlanning.filled(failingRows(), fill), Optional.empty()));
+        }
+        if (kind == Kind.COPIED) {
+            stores.add(Store.Index.becoming(table.store(), RefitPlanning.filled(convertedRows(), fill)));
+        } else if (kind == Kind.DISTINCT) {
+            // Groups would give back their keys in a canonical form.
+            Flow all = convertedRows();
+            var distinct = new Store.Ranking(
+                    new StoreId(numbers.getAsInt()),
+                    origins.size(),
+                    RankKind.ROW_NUMBER,
+                    List.of(),
+                    OptionalLong.of(1),
+                    RefitPlanning.filled(all, fill),
+                    Optional.empty());
+            var once = new Flow(
+                    new Source.Stored(distinct.id()),
+                    Expression.TRUE,
+                    Expressions.identity(
+                            all.columns().stream().map(Expression::type).toList()),
+                    Expression.ONE);
+            stores.add(distinct);
+            stores.add(Store.Index.becoming(table.store(), RefitPlanning.filled(once, numbers.getAsInt())));
+        }
+        return stores;
+    }
+
+    /** The first error of each row that does not fit, its identity, and the values that were tested. */
+    private Flow failingRows() {
         var branches = new ArrayList<Expression>();
-        var shown = new LinkedHashSet<>(identity);
-        for (Fault fault : faults()) {
-            branches.addAll(List.of(fault.condition, new Expression.Constant(fault.error, Type.TEXT)));
-            shown.add(fault.value);
+        var shown = new LinkedHashSet<>(rows.identity());
+        for (Fault fault : faults) {
+            branches.add(fault.condition());
+            branches.add(new Expression.Constant(fault.state() + ": " + fault.message(), Type.TEXT));
+            shown.addAll(fault.shown());
         }
         branches.add(new Expression.Constant(null, Type.TEXT));
         var columns = new ArrayList<Expression>(List.of(new Expression.Call(Function.CASE, branches, Type.TEXT)));
         columns.addAll(shown);
-        return new Flow(rows, misfits(), List.copyOf(columns), Expression.ONE);
+        return new Flow(rows.source(), misfits(), List.copyOf(columns), Expression.ONE);
     }
 
     /** The rows that fit, as the slots of a table that has no others than its columns'. */
-    Flow convertedRows() {
+    private Flow convertedRows() {
         var slots = new Expression[origins.size()];
         for (int column = 0; column < slots.length; column++) {
             ColumnDefinition definition = table.definition().columns().get(column);
             slots[table.slots().get(column)] = origins.get(column)
-                    .map(origin -> new TypeChange(origin.value.type(), definition.type()).convert(origin.value))
+                    .map(origin -> new TypeChange(origin.value().type(), definition.type()).convert(origin.value()))
                     .orElseGet(() -> definition.equals(TableDefinition.ROW_ID) ? rowId() : definition.defaultValue());
         }
-        return new Flow(
-                rows, testsRows() ? Expressions.not(misfits()) : Expression.TRUE, List.of(slots), Expression.ONE);
+        var conditions = new ArrayList<>(List.of(counts()));
+        faults.forEach(fault -> conditions.add(Expressions.not(fault.condition())));
+        return new Flow(rows.source(), Expressions.and(conditions), List.of(slots), Expression.ONE);
     }
 
     /** For a table that gives up its key. It must be the same whenever the row is retracted, so it is a hash of that key. */
     private Expression rowId() {
-        List<Expression> parts = identity.stream()
+        List<Expression> parts = rows.identity().stream()
                 .map(part -> Calls.of(Function.MD5, Calls.cast(part, Type.TEXT)))
                 .toList();
         return Calls.cast(Calls.of(Function.MD5, Calls.of(Function.CONCAT, parts)), TableDefinition.ROW_ID.type());
     }
 
-    private List<Fault> faults() {
-        var faults = new ArrayList<Fault>();
-        for (int column = 0; column < origins.size(); column++) {
-            ColumnDefinition definition = table.definition().columns().get(column);
-            if (origins.get(column).orElse(null) instanceof Origin(Expression value, boolean notNull)) {
-                Expression isNull = Calls.of(Function.IS_NULL, value);
-                if (isRequired(table.definition(), column) && !notNull) {
-                    String error = "%s: null value in column \"%s\" violates not-null constraint"
-                            .formatted(SqlState.NOT_NULL_VIOLATION, definition.name());
-                    faults.add(new Fault(isNull, error, value));
-                }
-                var change = new TypeChange(value.type(), definition.type());
-                if (!change.losesNothing()) {
-                    String error = "%s: the value in column \"%s\" does not fit the type %s"
-                            .formatted(
-                                    SqlState.DATATYPE_MISMATCH,
-                                    definition.name(),
-                                    definition.type().sqlName());
-                    faults.add(new Fault(
-                            Expressions.and(List.of(Expressions.not(isNull), Expressions.not(change.fits(value)))),
-                            error,
-                            value));
-                }
+    private void addFaultsOf(int column) {
+        ColumnDefinition definition = table.definition().columns().get(column);
+        String name = table.definition().name() + "." + definition.name();
+        if (origins.get(column).orElse(null) instanceof LiveRows.Column(Expression value, boolean notNull)) {
+            Expression isNull = Calls.of(Function.IS_NULL, value);
+            if (isRequired(table.definition(), column) && !notNull) {
+                String message =
+                        "null value in column \"%s\" violates not-null constraint".formatted(definition.name());
+                faults.add(new Fault(isNull, SqlState.NOT_NULL_VIOLATION, message, List.of(value)));
             }
+            var change = new TypeChange(value.type(), definition.type());
+            change.obstacle().ifPresent(why -> {
+                throw new Refusal(
+                        "Cannot change %s from %s to %s: %s. Add a new column, fill it with UPDATE, and drop the old one."
+                                .formatted(
+                                        name,
+                                        change.from().sqlName(),
+                                        change.to().sqlName(),
+                                        why));
+            });
+            if (!change.losesNothing()) {
+                String message = "the value in column \"%s\" does not fit the type %s"
+                        .formatted(definition.name(), definition.type().sqlName());
+                Expression fails =
+                        Expressions.and(List.of(Expressions.not(isNull), Expressions.not(change.fits(value))));
+                faults.add(new Fault(fails, SqlState.DATATYPE_MISMATCH, message, List.of(value)));
+            }
+        } else if (isRequired(table.definition(), column)
+                && definition.defaultValue().value() == null
+                && !definition.equals(TableDefinition.ROW_ID)) {
+            throw new Refusal(
+                    "Cannot add %s as NOT NULL: the rows that are there would have no value. Give it a DEFAULT."
+                            .formatted(name));
         }
-        return faults;
     }
 
     static boolean isRequired(TableDefinition table, int column) {
@@ -145,5 +216,9 @@ public record Refit(Writable table, Source rows, List<Expression> identity, List
 
     static List<String> names(TableDefinition table) {
         return table.columns().stream().map(ColumnDefinition::name).toList();
+    }
+
+    static List<String> keyNames(TableDefinition table) {
+        return table.primaryKey().stream().map(names(table)::get).toList();
     }
 }

@@ -8,13 +8,12 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Refusal;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Collectors;
 
 /**
@@ -39,37 +38,38 @@ public final class RefitPlanning {
                 .formatted(refit.table().definition().name(), LEVEL, featureLevel));
     }
 
-    /** @param filled the new stores of the refits */
-    public static Plan addTo(Plan plan, List<Refit> refits, List<Store.Table> filled) {
+    public static Plan addTo(Plan plan, List<Refit> refits) {
         if (refits.isEmpty()) {
             return plan;
         }
-        int number = plan.nextFreeNumber();
+        var numbers = new AtomicInteger(plan.nextFreeNumber());
         var stores = new LinkedHashMap<StoreId, Store>();
         plan.transition().stores().stream()
                 .filter(Store.Table.class::isInstance)
                 .forEach(table -> stores.put(table.id(), table));
         var work = new LinkedHashMap<String, Plan.Work>();
         for (Refit refit : refits) {
-            int fill = number++;
-            var own = new ArrayList<Store>();
-            if (refit.testsRows()) {
-                own.add(new Store.Check(new StoreId(number++), filled(refit.failingRows(), fill), Optional.empty()));
-            }
-            if (filled.contains(refit.table().store())) {
-                own.add(Store.Index.becoming(refit.table().store(), filled(refit.convertedRows(), fill)));
-            }
-            own.forEach(store -> stores.remove(store.id()));
-            own.forEach(store -> stores.put(store.id(), store));
-            List<StoreId> ids = own.stream().map(Store::id).toList();
-            work.put(refit.table().definition().name(), new Plan.Work(List.of(fill), ids, ids));
+            List<Store.Derived> own = refit.stores(numbers::getAndIncrement);
+            own.forEach(store -> stores.putLast(store.id(), store));
+            StoreId table = refit.table().store().id();
+            work.put(
+                    refit.table().definition().name(),
+                    new Plan.Work(
+                            new Dataflow(List.copyOf(own))
+                                    .fills().stream().sorted().toList(),
+                            own.stream().map(Store::id).toList(),
+                            own.stream()
+                                    .filter(store -> store instanceof Store.Check
+                                            || store.id().equals(table))
+                                    .map(Store::id)
+                                    .toList()));
         }
         plan.transition().stores().forEach(store -> stores.putIfAbsent(store.id(), store));
         work.putAll(plan.work());
-        return new Plan(plan.tables(), new Dataflow(List.copyOf(stores.values())), plan.next(), number, work);
+        return new Plan(plan.tables(), new Dataflow(List.copyOf(stores.values())), plan.next(), numbers.get(), work);
     }
 
-    private static List<StoreInput> filled(Flow flow, int fill) {
+    static List<StoreInput> filled(Flow flow, int fill) {
         return List.of(new StoreInput(flow, List.of(), OptionalInt.of(fill)));
     }
 

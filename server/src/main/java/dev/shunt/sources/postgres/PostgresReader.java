@@ -88,6 +88,19 @@ public final class PostgresReader {
                 .isPresent();
     }
 
+    /** For a table that has got another key here. A fill goes by ranges of the key, so a copy takes its place. */
+    public static SourceRecord withoutFillOf(int table, SourceRecord record) {
+        return record.positionAs(Position.class)
+                        .map(position -> position.tables().get(table))
+                        .flatMap(Copy::fill)
+                        .isEmpty()
+                ? record
+                : record.translate(
+                        Position.class,
+                        position -> position.with(
+                                table, position.tables().get(table).unfinished()));
+    }
+
     /** Says which column the server lacks, if it can be asked. {@code tables} are by their names there. */
     public static Optional<String> findLackingColumn(SourceSpec.Postgres spec, Map<String, ColumnMatcher> tables) {
         try (var server = new Server(spec)) {

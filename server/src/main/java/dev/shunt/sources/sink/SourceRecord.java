@@ -57,7 +57,7 @@ public record SourceRecord(
         @Since(5) Optional<Map<String, Integer>> resetTables,
         @Since(5) Optional<Map<String, String>> losses) {
     /** The field in which each kind of position keeps its tables, by {@link Target#id}. */
-    private static final String TABLES = "tables";
+    static final String TABLES = "tables";
 
     public SourceRecord {
         columnNames = Objects.requireNonNullElse(columnNames, Map.of());

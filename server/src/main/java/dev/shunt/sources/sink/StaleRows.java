@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.UUID;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 
 /**
  * The rows whose last change was rejected or lost. A later change that leaves out a large value cannot take it from such a row.
@@ -106,6 +107,15 @@ public record StaleRows(
         var next = new HashSet<>(afterLoss.orElse(Set.of()));
         next.add(table);
         return new StaleRows(keys, Optional.of(next), keyless);
+    }
+
+    /** The hashes say nothing under that key, so if any row was stale, all may be. */
+    StaleRows underAnotherKey(int table, int newId) {
+        if (!keys.containsKey(table)) {
+            return this;
+        }
+        StaleRows full = replace(newId, LongStream.range(0, MOST_KEYS).boxed().collect(Collectors.toSet()));
+        return (hasLossIn(table) ? full.withLossIn(newId) : full).withoutTable(table);
     }
 
     StaleRows renumber(Map<Integer, Integer> ids) {

@@ -1,5 +1,6 @@
 package dev.shunt.sql.parse;
 
+import dev.shunt.algebra.Renaming;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.syntax.Expr;
@@ -33,6 +34,10 @@ public final class DefinitionParser {
     /** A quoted name may hold a line break. */
     static final Pattern RENAMED =
             Pattern.compile("(?i)\\h*/\\*\\s*renamed\\s+from\\s+(\"(?:[^\"]|\"\")*+\"|.+?)\\s*\\*/");
+
+    /** Any block comment. One that says where a table's rows come from has that table as its name. */
+    private static final Pattern COMMENT = Pattern.compile(
+            "(?is)\\s*/\\*\\s*(?:(?:(?<split>split\\s+from)|merged\\s+with)\\s+(?<name>\"(?:[^\"]|\"\")*+\"|.+?)\\s*|.*?)\\*/");
 
     private final Tokens tokens;
 
@@ -257,23 +262,40 @@ public final class DefinitionParser {
     /** It is a comment so that the file stays valid in PostgreSQL, and follows the name so that it is clear whose it is. */
     private Optional<String> formerName(boolean ofTable) {
         Matcher comment = RENAMED.matcher(tokens.gap());
-        if (!comment.lookingAt()) {
-            return Optional.empty();
+        return comment.lookingAt()
+                ? Optional.of(nameInComment(Renaming.Kind.RENAMED, comment.group(1), ofTable))
+                : Optional.empty();
+    }
+
+    private List<Renaming> moves(Name table) {
+        var moves = new ArrayList<Renaming>();
+        String gap = tokens.gap();
+        for (Matcher comment = COMMENT.matcher(gap); comment.lookingAt(); comment.region(comment.end(), gap.length())) {
+            if (comment.group("name") != null) {
+                Renaming.Kind kind = comment.group("split") != null ? Renaming.Kind.SPLIT : Renaming.Kind.MERGED;
+                moves.add(new Renaming(
+                        table.text(), Optional.empty(), nameInComment(kind, comment.group("name"), true), kind));
+            }
         }
+        return List.copyOf(moves);
+    }
+
+    private String nameInComment(Renaming.Kind kind, String text, boolean ofTable) {
         try {
-            var inner = new Tokens(comment.group(1));
+            var inner = new Tokens(text);
             Name name = ofTable ? Tokens.joined(inner.qualifiedName()) : inner.name();
             if (!inner.atEnd()) {
                 throw inner.unexpected();
             }
-            return Optional.of(name.text());
+            return name.text();
         } catch (SourceError _) {
-            throw SourceError.syntax(tokens.offset(), "\"renamed from\" must be followed by one name");
+            throw SourceError.syntax(tokens.offset(), "\"%s\" must be followed by one name".formatted(kind.words()));
         }
     }
 
     private Definition table(Name name, int start) {
         Optional<String> formerName = formerName(true);
+        List<Renaming> moves = moves(name);
         if (tokens.sees("as")) {
             throw SourceError.unsupported(tokens.offset(), "CREATE TABLE AS");
         }
@@ -302,6 +324,7 @@ public final class DefinitionParser {
         return new Definition.Table(
                 name,
                 formerName,
+                moves,
                 List.copyOf(columns),
                 List.copyOf(key),
                 retention,

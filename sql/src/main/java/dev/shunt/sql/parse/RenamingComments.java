@@ -13,6 +13,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /** Writes "renamed from" comments into a graph's files. */
 public final class RenamingComments {
@@ -22,6 +23,15 @@ public final class RenamingComments {
     private static final Pattern DONE_COMMENT = Pattern.compile("\\h*/\\* " + DONE + " \"((?:[^\"]|\"\")*+)\" \\*/");
 
     private RenamingComments() {}
+
+    /** The "split from" and "merged with" comments. */
+    public static List<Renaming> movesIn(List<SourceFile> files) {
+        return files.stream()
+                .flatMap(file -> DefinitionParser.parse(file.text()).stream())
+                .flatMap(definition ->
+                        definition instanceof Definition.Table table ? table.moves().stream() : Stream.empty())
+                .toList();
+    }
 
     /** With those that are marked as done. The files must parse, but need not make a valid graph. */
     public static List<Renaming> in(List<SourceFile> files) {
@@ -34,7 +44,7 @@ public final class RenamingComments {
 
     public static List<Renaming> of(Definition.Table table) {
         String name = table.name().text();
-        var renamings = new ArrayList<Renaming>();
+        var renamings = new ArrayList<>(table.moves());
         table.formerName().ifPresent(former -> renamings.add(new Renaming(name, Optional.empty(), former)));
         for (Definition.Column column : table.columns()) {
             column.formerName()
@@ -55,11 +65,14 @@ public final class RenamingComments {
         var written = new StringBuilder(text);
         for (Subject subject : subjects(text).reversed()) {
             var comments = new StringBuilder();
+            var moves = new StringBuilder();
             renamings.stream()
                     .filter(renaming -> renaming.table().equals(subject.table)
                             && renaming.column().equals(subject.column))
-                    .forEach(renaming -> comments.append(comment("renamed from", renaming.formerName())));
+                    .forEach(renaming -> (renaming.kind() == Renaming.Kind.RENAMED ? comments : moves)
+                            .append(comment(renaming.kind().words(), renaming.formerName())));
             subject.formerNames.forEach(name -> comments.append(comment(DONE, name)));
+            comments.append(moves);
             written.replace(subject.start, subject.end, comments.toString());
         }
         return written.toString();

@@ -1,6 +1,7 @@
 package dev.shunt.sql.syntax;
 
 import dev.shunt.algebra.Grant;
+import dev.shunt.algebra.Renaming;
 import dev.shunt.value.Interval;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,7 @@ public sealed interface Definition {
     record Table(
             Name name,
             Optional<String> formerName,
+            List<Renaming> moves,
             List<Column> columns,
             List<Name> primaryKey,
             Optional<Retention> retention,
