@@ -24,6 +24,7 @@ import dev.shunt.planner.reuse.Abstentions;
 import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.reuse.LiveRankings;
 import dev.shunt.planner.reuse.LiveState;
+import dev.shunt.planner.reuse.Neighbours;
 import dev.shunt.planner.reuse.Placer;
 import dev.shunt.planner.reuse.Transition;
 import dev.shunt.planner.tables.BaseTables;
@@ -46,6 +47,9 @@ import java.util.stream.Stream;
 
 /** One run through the planner's stages. */
 final class Planning {
+    /** Neighbours have neighbours. After so many rounds of finding them, all views are laid out. */
+    private static final int MOST_ROUNDS = 4;
+
     /** How a table or view is read. */
     private record Reading(List<Field> fields, List<Edge> edges, List<StoreId> checks) {
         Reading withChecksBoundBy(Placer placer) {
@@ -55,7 +59,8 @@ final class Planning {
     }
 
     /** The readings, over the blueprint's placeholders. */
-    private record Designed(Blueprint blueprint, Map<String, Reading> readings) {}
+    private record Designed(
+            Blueprint blueprint, Map<String, Reading> readings, Set<String> reached, boolean mayBeReread) {}
 
     /** The readings, over real stores. */
     private record Placed(Map<String, Reading> readings, Transition transition) {}
@@ -92,6 +97,7 @@ final class Planning {
         this.storedAnew = storedAnew;
         this.designsAll = options.fullRefresh()
                 || !stopping.isEmpty()
+                || !storedAnew.isEmpty()
                 || !precautions.withoutForksOf(Set.of()).equals(Precautions.NONE);
         this.nextNumber = firstFreeNumber;
         this.base = new BaseTables(live.catalog(), liveSources, graph, options.allowDataLoss(), this::takeNumber);
@@ -121,30 +127,19 @@ final class Planning {
 
     private Plan planViews(List<SourceFile> sources, LiveState state) {
         var reach = new Reach(live, state.labels(), base.tables(), views);
-        Set<String> neighbours = designsAll ? reach.all() : reach.neighbours();
-        if (!designsAll
-                && !reach.dropsAny()
-                && 2 * reach.changed().size() < neighbours.size()
-                && !reach.needsNewGroups()) {
-            Designed few = design(state, reach, reach.changed());
-            if (reach.mayBeContained(few.blueprint.designs())) {
-                int firstFreeNumber = nextNumber;
-                Optional<Plan> reread = rereading(sources, state, few, reach);
-                nextNumber = firstFreeNumber;
-                if (reread.isPresent()) {
-                    return reread.get();
-                }
-                Plan plan = plan(sources, state, few, reach, reach.changed());
-                if (reach.isContained(plan)) {
-                    return plan;
-                }
-                nextNumber = firstFreeNumber;
+        Designed designed = design(state, reach);
+        if (designed.mayBeReread) {
+            int firstFreeNumber = nextNumber;
+            Optional<Plan> reread = rereading(sources, state, designed, reach);
+            if (reread.isPresent()) {
+                return reread.get();
             }
+            nextNumber = firstFreeNumber;
         }
-        return plan(sources, state, design(state, reach, neighbours), reach, neighbours);
+        return plan(sources, state, designed, reach);
     }
 
-    private Plan plan(List<SourceFile> sources, LiveState state, Designed designed, Reach reach, Set<String> reached) {
+    private Plan plan(List<SourceFile> sources, LiveState state, Designed designed, Reach reach) {
         Placed placed = place(state, designed, Set.of());
         Set<Identity> inVain = placed.transition.recomputedInVain();
         if (!inVain.isEmpty()) {
@@ -160,7 +155,7 @@ final class Planning {
                         transition.after(),
                         transition.labels(),
                         transition.retainsAny() ? retainMillis : 0),
-                reached);
+                designed.reached);
         var report = new StepsByView(live, next, transition, refreshed);
         var changes = new ArrayList<>(base.changes());
         changes.addAll(report.viewChanges());
@@ -195,8 +190,9 @@ final class Planning {
         });
     }
 
-    private Designed design(LiveState state, Reach reach, Set<String> reached) {
-        PlanningLimit.release();
+    /** Lays out the changed views, and again with their neighbours, until those have no more. */
+    private Designed design(LiveState state, Reach reach) {
+        Set<String> reached = designsAll ? reach.all() : reach.changed();
         var blueprint = new Blueprint(
                 state,
                 changes(),
@@ -206,15 +202,30 @@ final class Planning {
                                 .map(ticks -> ticks.store().id()),
                         !precautions.onlyIndexes(),
                         precautions.asWritten().isEmpty(),
-                        featureLevel));
+                        featureLevel),
+                isLaidOut(reached));
+        PlanningLimit.release();
+        int round = 1;
         while (true) {
             Map<String, Reading> readings = design(blueprint, state, reach, reached);
             Optional<Blueprint> next = blueprint.nextAttempt();
-            if (next.isEmpty()) {
-                return new Designed(blueprint, readings);
+            var neighbours = new Neighbours(state, blueprint.designs(), reach.changed());
+            if (!reached.containsAll(neighbours.views())) {
+                reached = new HashSet<>(reached);
+                reached.addAll(round++ < MOST_ROUNDS ? neighbours.views() : reach.all());
+                blueprint = next.orElse(blueprint).reaching(isLaidOut(reached));
+            } else if (next.isPresent()) {
+                blueprint = next.get();
+            } else {
+                boolean mayBeReread = !designsAll && round == 1 && neighbours.keepsAll() && !reach.dropsAny();
+                return new Designed(blueprint, readings, reached, mayBeReread);
             }
-            blueprint = next.get();
         }
+    }
+
+    /** A store that is only retained may be put down to a view that is gone. */
+    private Predicate<String> isLaidOut(Set<String> reached) {
+        return view -> reached.contains(view) || !live.views().containsKey(view);
     }
 
     private Placer placer(LiveState state, Designed designed, Set<Identity> notRecomputed) {
@@ -224,6 +235,7 @@ final class Planning {
                 state,
                 tables,
                 designed.blueprint.designs(),
+                isLaidOut(designed.reached),
                 design -> refreshed.contains(design.view()) || storedAnew.contains(design.id()),
                 new Abstentions(stopping, precautions.avoided(), precautions.notForked(), notRecomputed),
                 featureLevel,

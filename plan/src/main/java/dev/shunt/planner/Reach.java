@@ -4,10 +4,6 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.explain.ViewDigest;
-import dev.shunt.planner.form.Atom;
-import dev.shunt.planner.form.Identity;
-import dev.shunt.planner.layout.Design;
-import dev.shunt.planner.layout.GroupDesign;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.reuse.Label;
 import dev.shunt.planner.wiring.Part;
@@ -25,7 +21,7 @@ import java.util.stream.Stream;
  *
  * <p>Safety: as for {@link SettledViews}, a view's live flows and checks are right for as long as it has the normal form, the
  * types and the hazards under which they were made. So leaving a view out can only cost a chance to share state. To keep
- * that chance, an edit that needs a new store or gives one up reaches every view that has a table in common with it.
+ * that chance, an edit also reaches its {@link dev.shunt.planner.reuse.Neighbours}.
  */
 final class Reach {
     private final GraphVersion live;
@@ -62,50 +58,8 @@ final class Reach {
         return Stream.concat(changed.stream(), live.views().keySet().stream()).collect(Collectors.toSet());
     }
 
-    /** The changed views, and all that read a table which one of them reads in either version. */
-    Set<String> neighbours() {
-        var above = new HashSet<>(changed);
-        for (String view : List.copyOf(live.views().keySet()).reversed()) {
-            if (above.contains(view)) {
-                above.addAll(live.views().get(view).inputs());
-            }
-        }
-        for (NormalView view : views.reversed()) {
-            if (above.contains(view.name())) {
-                above.addAll(view.inputs());
-            }
-        }
-        Set<String> neighbours = readersOf(above);
-        neighbours.addAll(changed);
-        return neighbours;
-    }
-
-    /** False if the {@link #changed} views' designs show already that their plan will not be contained. */
-    boolean mayBeContained(List<Design> designs) {
-        Set<Identity> stored = labels.values().stream().map(Label::id).collect(Collectors.toSet());
-        return designs.stream().allMatch(design -> !(design instanceof GroupDesign) || stored.contains(design.id()));
-    }
-
-    /** True only if that is plain from the changed views' normal forms, which spares designing them to find out. */
-    boolean needsNewGroups() {
-        Set<Identity> stored = labels.values().stream().map(Label::id).collect(Collectors.toSet());
-        return views.stream()
-                .filter(view -> changed.contains(view.name()))
-                .anyMatch(view -> view.block().rows().soleAtom().orElse(null) instanceof Atom.Group group
-                        && !stored.contains(group.id()));
-    }
-
     boolean dropsAny() {
         return views.stream().filter(view -> changed.contains(view.name())).count() < changed.size();
-    }
-
-    /** Whether a plan for the {@link #changed} views alone leaves their neighbours nothing to gain. */
-    boolean isContained(Plan plan) {
-        return plan.transition().stores().stream()
-                        .allMatch(store -> store instanceof Store.Table
-                                || store instanceof Store.Check
-                                || stores.containsKey(store.id()))
-                && storesBehindChanged(plan.next()).containsAll(storesBehindChanged(live));
     }
 
     /**
@@ -188,14 +142,5 @@ final class Reach {
             }
         }
         return readers;
-    }
-
-    private Set<StoreId> storesBehindChanged(GraphVersion version) {
-        return new Upkeep(version.dataflow())
-                .upstreamOf(changed.stream()
-                        .flatMap(view ->
-                                Stream.ofNullable(version.catalog().relations().get(view)))
-                        .flatMap(Catalog.Readable::stores)
-                        .toList());
     }
 }

@@ -37,6 +37,7 @@ import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
@@ -53,6 +54,7 @@ public final class Blueprint implements LayoutContext {
     private final Map<Identity, GroupKey> groupKeys;
 
     private final Map<String, ViewChange> changes;
+    private final Predicate<String> reached;
     private final JoinLayout joins;
     private final SnowflakeSearch snowflakes;
 
@@ -69,14 +71,17 @@ public final class Blueprint implements LayoutContext {
     /** Those of the current view. Null until they are asked for. */
     private LiveOrders liveOrders;
 
-    public Blueprint(Precedent precedent, Map<String, ViewChange> changes, LookupPolicy policy) {
-        this(precedent, policy, changes, Hindsight.NONE, 1, new HashMap<>(), new HashMap<>(), new HashMap<>());
+    /** @param reached the views that are to be laid out. The groups and rankings of all others {@linkplain Design#stands stand} */
+    public Blueprint(
+            Precedent precedent, Map<String, ViewChange> changes, LookupPolicy policy, Predicate<String> reached) {
+        this(precedent, policy, changes, reached, Hindsight.NONE, 1, new HashMap<>(), new HashMap<>(), new HashMap<>());
     }
 
     private Blueprint(
             Precedent precedent,
             LookupPolicy policy,
             Map<String, ViewChange> changes,
+            Predicate<String> reached,
             Hindsight hindsight,
             int attempt,
             Map<Identity, JoinOrder> orders,
@@ -87,6 +92,7 @@ public final class Blueprint implements LayoutContext {
         this.snowflakes = new SnowflakeSearch(this, policy, precedent, this::currentView, found);
         this.orders = orders;
         this.changes = changes;
+        this.reached = reached;
         this.precedent = precedent;
         this.hindsight = hindsight;
         this.attempt = attempt;
@@ -146,7 +152,17 @@ public final class Blueprint implements LayoutContext {
     }
 
     private Blueprint with(Hindsight learnt) {
-        return new Blueprint(precedent, policy, changes, learnt, attempt + 1, orders, groupKeys, snowflakes.found());
+        return new Blueprint(
+                precedent, policy, changes, reached, learnt, attempt + 1, orders, groupKeys, snowflakes.found());
+    }
+
+    /** An empty blueprint for more views, which repeats none of this one's searches. */
+    public Blueprint reaching(Predicate<String> views) {
+        return new Blueprint(precedent, policy, changes, views, hindsight, 1, orders, groupKeys, snowflakes.found());
+    }
+
+    boolean stands(Identity store) {
+        return precedent.ownerOf(store).filter(reached.negate()).isPresent();
     }
 
     public List<Design> designs() {
@@ -627,8 +643,8 @@ public final class Blueprint implements LayoutContext {
                     Optional.empty());
             shape = policy.allowsNewRankings() ? shape.sortingInPlace() : shape;
             shape = isStack ? shape.withStack(WindowStack.EMPTY) : shape;
-            return new RowDesign(
-                    id, shape, currentView, ranked.input(), taps(ranked.input(), fixed), fixed, Optional.empty());
+            List<Tap> inputs = stands(id) ? List.of() : taps(ranked.input(), fixed);
+            return new RowDesign(id, shape, currentView, ranked.input(), inputs, fixed, Optional.empty());
         });
     }
 

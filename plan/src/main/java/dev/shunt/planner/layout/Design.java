@@ -14,4 +14,9 @@ public sealed interface Design extends Identity.Bearer permits GroupDesign, RowD
 
     /** What it is fed from. */
     List<Input> inputs();
+
+    /** Whether it is live, and kept for a view that is not being laid out. It is then only read, and has no inputs here. */
+    default boolean stands() {
+        return inputs().isEmpty();
+    }
 }

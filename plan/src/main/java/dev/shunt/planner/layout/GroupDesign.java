@@ -232,18 +232,23 @@ public final class GroupDesign implements Design {
                 .orElse(asked);
         Integer position = positions.get(cell.id());
         if (position == null) {
-            var edges = new ArrayList<>(groupedFacts
-                    .flatMap(facts -> facts.feed(cell, key.terms()))
-                    .map(this::fromGroupedFacts)
-                    .orElseGet(() -> cell.route().isEmpty() ? fromRows(cell) : fromFinerGroups(cell)));
-            if (countsUnit(cell)) {
-                edges.add(new Edge(new Input.Unit(), Expression.TRUE, List.of(Expression.ONE), Expression.ONE));
-            }
+            List<Edge> edges = blueprint.stands(id()) ? List.of() : edgesInto(cell);
             position = columns.size();
             positions.put(cell.id(), position);
-            columns.add(new Column(cell, blueprint.currentView(), List.copyOf(edges)));
+            columns.add(new Column(cell, blueprint.currentView(), edges));
         }
         return StoredColumns.column(shape.keyWidth() + position, typeOf(cell));
+    }
+
+    private List<Edge> edgesInto(Cell cell) {
+        var edges = new ArrayList<>(groupedFacts
+                .flatMap(facts -> facts.feed(cell, key.terms()))
+                .map(this::fromGroupedFacts)
+                .orElseGet(() -> cell.route().isEmpty() ? fromRows(cell) : fromFinerGroups(cell)));
+        if (countsUnit(cell)) {
+            edges.add(new Edge(new Input.Unit(), Expression.TRUE, List.of(Expression.ONE), Expression.ONE));
+        }
+        return List.copyOf(edges);
     }
 
     public static Type typeOf(Cell cell) {

@@ -12,7 +12,7 @@ import java.util.List;
  */
 public record IndexedRows(Identity joined, Identity key, List<Identity> conditions) {
     /** All of it but the conditions. */
-    Identity unfiltered() {
+    public Identity unfiltered() {
         return joined.and(key);
     }
 

@@ -5,6 +5,7 @@ import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Part;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /**
@@ -26,14 +27,20 @@ final class KeepRows implements ReuseRule<WantedRows> {
                 .map(holder -> () -> keep(wanted, holder));
     }
 
-    private static PlacedStore keep(WantedRows wanted, Label label) {
+    /** Where a holder has each of the design's columns. */
+    static List<Integer> positionsIn(Label holder, RowDesign design) {
         var positions = new ArrayList<Integer>();
-        for (RowDesign.Column column : wanted.columns()) {
+        for (RowDesign.Column column : design.columns()) {
             positions.add(
-                    positions.size() < wanted.design().fixedWidth()
+                    positions.size() < design.fixedWidth()
                             ? positions.size()
-                            : label.find(column.id()).orElseThrow());
+                            : holder.find(column.id()).orElseThrow());
         }
+        return positions;
+    }
+
+    private static PlacedStore keep(WantedRows wanted, Label label) {
+        List<Integer> positions = positionsIn(label, wanted.design());
         Store.Derived store = wanted.reuse().live().store(label);
         wanted.arranged(store, positions, KeepRows::readsNoMore)
                 .ifPresent(preferred -> wanted.reuse().keep(Part.whole(store.id()), preferred));

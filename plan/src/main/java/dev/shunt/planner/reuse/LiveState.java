@@ -267,6 +267,15 @@ public final class LiveState implements Precedent {
                 .toList();
     }
 
+    /** With the tables, and each after those that it reads. */
+    Set<String> viewNames() {
+        return catalog.relations().keySet();
+    }
+
+    Set<StoreId> checksOf(String view) {
+        return Set.copyOf(catalog.relations().get(view).checks());
+    }
+
     /** How the live view of that name is read. */
     public List<Edge> edgesOf(String view) {
         return edgesOf(catalog.relations().get(view));

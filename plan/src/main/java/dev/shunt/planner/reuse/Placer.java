@@ -25,11 +25,12 @@ public final class Placer {
     private final Map<StoreId, Design> designs = new HashMap<>();
     private final Map<StoreId, PlacedStore> placements = new HashMap<>();
 
-    /** Some stores are built anew, whatever is live. */
+    /** Some stores are built anew, whatever is live. Those of the views that are not laid out stay theirs. */
     public Placer(
             LiveState live,
             Collection<Store.Table> tables,
             List<Design> all,
+            Predicate<String> isLaidOut,
             Predicate<Design> isBuiltAnew,
             Abstentions abstentions,
             int featureLevel,
@@ -40,6 +41,9 @@ public final class Placer {
             reuse.circuit().put(table);
             reuse.circuit().connect(Part.whole(table.id()), List.of());
         }
+        live.labelsInUse().stream()
+                .filter(label -> !isLaidOut.test(label.view()))
+                .forEach(label -> reuse.claim(label.store()));
         for (Design design : all) {
             designs.put(design.shape().id(), design);
             holderOf(design).ifPresent(label -> reuse.claim(label.store()));
@@ -98,6 +102,10 @@ public final class Placer {
     }
 
     private PlacedStore place(Design design) {
+        if (design.stands()) {
+            PlacedStore live = StandingStores.place(design, reuse.live());
+            return design instanceof RowDesign rows ? StackCalls.addTo(live, rows, reuse.circuit()) : live;
+        }
         boolean anew = isBuiltAnew.test(design);
         return switch (design) {
             case GroupDesign groups -> {
