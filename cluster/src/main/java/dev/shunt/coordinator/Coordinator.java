@@ -9,12 +9,15 @@ import dev.shunt.coordinator.command.Upgrades;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
 import dev.shunt.coordinator.epoch.SemanticsKeeper;
+import dev.shunt.coordinator.migration.AdmissionMeans;
 import dev.shunt.coordinator.migration.Admissions;
+import dev.shunt.coordinator.migration.AlternativePlans;
 import dev.shunt.coordinator.migration.BulkFallback;
 import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.LateRehearsals;
 import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;
+import dev.shunt.coordinator.migration.PlanningAhead;
 import dev.shunt.coordinator.migration.QueueRunner;
 import dev.shunt.coordinator.migration.Replanning;
 import dev.shunt.coordinator.migration.RetentionTimer;
@@ -77,7 +80,7 @@ final class Coordinator {
     private final PendingWrites pending;
     private final RowTurns turns;
     private final Layouts layouts;
-    private final Admissions admissions;
+    private final PlanningAhead planningAhead;
     private final Migrations migrations;
     private final QueueRunner queue;
     private final SetAsideRebuilds rebuilds;
@@ -108,8 +111,11 @@ final class Coordinator {
         turns = new RowTurns(term.loop()::now);
         var surveyor = new Surveyor(term, roster, pace.meter());
         var rehearsals = new LateRehearsals(term, surroundings.planner());
-        admissions = new Admissions(
+        var means = new AdmissionMeans(
                 term, surveyor, surroundings.planner(), rehearsals, generations::expect, surroundings.elastic());
+        planningAhead = new PlanningAhead(means);
+        var admissions = new Admissions(means, planningAhead);
+        var alternatives = new AlternativePlans(means);
         migrations = new Migrations(
                 term,
                 generations,
@@ -120,7 +126,7 @@ final class Coordinator {
         var intake = new MigrationIntake(term, admissions, starter, migrations);
         rebuilds = new SetAsideRebuilds(term, semantics, admissions, intake::apply);
         replanning = new Replanning(term, semantics, intake::apply);
-        fallback = new BulkFallback(term, generations, admissions, starter);
+        fallback = new BulkFallback(term, generations, alternatives, starter);
         retention = new RetentionTimer(term);
         monitor = new Monitor(term, roster, generations, pace, writes::status, this::outdatedViews);
         voters = new VoterKeeper(term, roster);
@@ -132,7 +138,7 @@ final class Coordinator {
                 term,
                 intake,
                 migrations,
-                new Explanations(term, admissions, surveyor, surroundings.elastic()),
+                new Explanations(term, admissions, alternatives, surveyor, surroundings.elastic()),
                 membership,
                 upgrades,
                 monitor);
@@ -320,7 +326,7 @@ final class Coordinator {
         }
         fallback.review();
         retention.review(writes.heldFor());
-        admissions.review();
+        planningAhead.review();
         layouts.review();
         monitor.review();
         generations.review(reads.isWaitingForWrites()

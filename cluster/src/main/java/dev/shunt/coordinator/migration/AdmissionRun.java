@@ -17,7 +17,6 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Spans;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.dataflow.Dataflow;
 import dev.shunt.estimate.AddedFolds;
 import dev.shunt.estimate.Forecast;
 import dev.shunt.estimate.Judge;
@@ -42,8 +41,6 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -53,17 +50,7 @@ final class AdmissionRun {
     private static final double SECONDS_OF_A_SECOND_PLAN = 0.1;
     private static final double SECONDS_TO_PLAN_A_STORE = 0.001;
 
-    /** @param announce is told of a dataflow that is likely to be the next */
-    record Means(
-            LeaderTerm term,
-            Surveyor surveyor,
-            Plans plans,
-            RequestPlanner requests,
-            LateRehearsals rehearsals,
-            Consumer<Dataflow> announce,
-            Executor background) {}
-
-    private final Means means;
+    private final AdmissionMeans means;
     private final LeaderTerm term;
 
     private final Estimator estimator;
@@ -71,6 +58,7 @@ final class AdmissionRun {
     private final KeyCounter keys;
     private final Journal journal;
     private final PlanRequest request;
+    private final RequestTerms terms;
     private final Budget asked;
     private final Optional<Restart> restart;
     private final Look look;
@@ -81,7 +69,7 @@ final class AdmissionRun {
     private volatile Plans plans;
 
     AdmissionRun(
-            Means means,
+            AdmissionMeans means,
             Journal journal,
             PlanRequest request,
             Look look,
@@ -93,19 +81,20 @@ final class AdmissionRun {
         this.look = look;
         this.blockers = blockers;
         this.spans = spans;
-        term = means.term();
-        plans = means.plans();
-        estimator = new Estimator(term, means.surveyor(), means.background());
+        term = means.term;
+        plans = means.plans;
+        estimator = means.estimator;
         fills = new SourceFills(term);
-        keys = means.surveyor().newCounter();
-        asked = Admissions.budgetOf(request);
-        restart = Admissions.restartOf(journal, request);
+        keys = means.surveyor.newCounter();
+        terms = RequestTerms.of(request, journal);
+        asked = terms.budget();
+        restart = terms.restart();
     }
 
     @SuppressWarnings("FutureReturnValueIgnored") // The inner future is composed, not dropped.
     CompletableFuture<Admission> judge() {
         long nowMillis = term.loop().wallMillis();
-        return CompletableFuture.supplyAsync(() -> plan(nowMillis), means.background())
+        return CompletableFuture.supplyAsync(() -> plan(nowMillis), means.background)
                 .thenCompose(admission -> admission)
                 .whenComplete((_, failure) -> {
                     if (failure == null || !Faults.mayPass(Futures.cause(failure))) {
@@ -125,7 +114,7 @@ final class AdmissionRun {
             planned = spans.time(
                     Kind.PLANNING,
                     () -> new DeclarationPlanning(term)
-                            .addTo(means.requests().plan(journal, request, nowMillis), journal, request));
+                            .addTo(means.requests.plan(journal, request, nowMillis), journal, request));
         } catch (SqlException badInput) {
             return CompletableFuture.completedFuture(Admission.refused(Problem.Kind.BAD_INPUT, badInput.getMessage()));
         } catch (Refusal refusal) {
@@ -134,9 +123,9 @@ final class AdmissionRun {
         if (look == Look.GLANCE
                 && mayBeginUnrehearsed(planned)
                 && blockers.apply(planned).isEmpty()) {
-            means.rehearsals().startAhead(journal.live(), planned.plan());
+            means.rehearsals.startAhead(journal.live(), planned.plan());
             if (journal.running().isEmpty()) {
-                term.loop().execute(() -> means.announce().accept(planned.plan().transition()));
+                term.loop().execute(() -> means.announce.accept(planned.plan().transition()));
             }
             return estimate(planned.awaitingRehearsal());
         }
@@ -184,9 +173,9 @@ final class AdmissionRun {
         }
         Depth depth = AddedFolds.depth(term.shape().shardCount());
         return CompletableFuture.completedFuture(folds.sampled())
-                .thenComposeAsync(stores -> means.surveyor().survey(stores, depth), term.loop())
+                .thenComposeAsync(stores -> means.surveyor.survey(stores, depth), term.loop())
                 .thenApply(survey -> folds.toStoreAnew(survey.observations().samples(), survey.complete()))
-                .thenComposeAsync(large -> large.isEmpty() ? inPlace : storingAnew(large, planned), means.background());
+                .thenComposeAsync(large -> large.isEmpty() ? inPlace : storingAnew(large, planned), means.background);
     }
 
     private CompletableFuture<Admission> storingAnew(Set<Identity> stacks, PlannedChange planned) {
@@ -214,7 +203,7 @@ final class AdmissionRun {
         Budget budget = restart.isPresent() ? Budget.UNLIMITED : asked;
         return spans.timeAsync(
                 Kind.ESTIMATE,
-                () -> fills.costOf(plan, live, budget, means.surveyor())
+                () -> fills.costOf(plan, live, budget, means.surveyor)
                         .thenCompose(cost -> estimate(planned, cost)
                                 .thenApply(admission -> fills.addTo(admission, cost, budget, journal.live()))));
     }
@@ -238,7 +227,7 @@ final class AdmissionRun {
         }
         Candidate candidate =
                 estimator.candidate(journal, plan, budgetToJudge(), keys).with(cost);
-        UnaryOperator<Ruling> excuse = isOwed(planned) ? Ruling::whateverTheTraffic : ruling -> ruling;
+        UnaryOperator<Ruling> excuse = terms.isOwed(planned, term) ? Ruling::whateverTheTraffic : ruling -> ruling;
         return estimator
                 .rule(candidate, look)
                 .thenCompose(first -> estimator.confirm(candidate, look, excuse.apply(first)))
@@ -353,10 +342,6 @@ final class AdmissionRun {
                 .thenApply(ruling -> stale.filter(_ -> ruling.objections().isEmpty())
                         .map(views ->
                                 "--allow-rebuild, which lets these go stale meanwhile: " + String.join(", ", views)));
-    }
-
-    private boolean isOwed(PlannedChange planned) {
-        return Admissions.isOwed(term, journal, request, planned);
     }
 
     private static Admission refusal(Ruling ruling, Optional<String> rebuild) {

@@ -20,14 +20,14 @@ public final class BulkFallback {
 
     private final LeaderTerm term;
     private final Generations generations;
-    private final Admissions admissions;
+    private final AlternativePlans alternatives;
     private final Starter starter;
     private boolean busy;
 
-    public BulkFallback(LeaderTerm term, Generations generations, Admissions admissions, Starter starter) {
+    public BulkFallback(LeaderTerm term, Generations generations, AlternativePlans alternatives, Starter starter) {
         this.term = term;
         this.generations = generations;
-        this.admissions = admissions;
+        this.alternatives = alternatives;
         this.starter = starter;
     }
 
@@ -69,7 +69,7 @@ public final class BulkFallback {
         if (running.isEmpty()) {
             return CompletableFuture.completedFuture(Optional.of(true));
         }
-        return admissions
+        return alternatives
                 .inBulk(journal, running.get())
                 .thenComposeAsync(
                         replacement -> replacement

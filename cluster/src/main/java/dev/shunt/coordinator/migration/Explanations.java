@@ -27,13 +27,20 @@ import java.util.concurrent.Executor;
 public final class Explanations {
     private final LeaderTerm term;
     private final Admissions admissions;
+    private final AlternativePlans alternatives;
     private final Surveyor surveyor;
     private final Executor background;
 
-    public Explanations(LeaderTerm term, Admissions admissions, Surveyor surveyor, Executor background) {
+    public Explanations(
+            LeaderTerm term,
+            Admissions admissions,
+            AlternativePlans alternatives,
+            Surveyor surveyor,
+            Executor background) {
         this.surveyor = surveyor;
         this.term = term;
         this.admissions = admissions;
+        this.alternatives = alternatives;
         this.background = background;
     }
 
@@ -118,7 +125,7 @@ public final class Explanations {
     private CompletableFuture<Impact> impact(Journal journal, Plan plan) {
         return CompletableFuture.supplyAsync(() -> GraphComparison.of(journal.live(), plan), background)
                 .thenCombine(
-                        admissions.secondsToRecompute(journal, plan.next().sources()), Impact::withRecomputeSeconds);
+                        alternatives.secondsToRecompute(journal, plan.next().sources()), Impact::withRecomputeSeconds);
     }
 
     private static Expectation expectation(Journal journal, PlanReply plan) {

@@ -116,6 +116,7 @@ public final class Starter {
         PlannedChange planned = admitted.planned();
         Forecast forecast = admitted.forecast();
         Optional<Restart> restart = journal.queue().find(id).flatMap(QueuedMigration::restart);
+        Budget budget = RequestTerms.of(request, journal).budget();
         var migration = new Migration(
                 id,
                 submission,
@@ -125,16 +126,15 @@ public final class Starter {
                 planned.undoes(),
                 forecast.estimate(),
                 forecast.pacing(),
-                forecast.diskToReserve(Admissions.budgetOf(request)),
-                Admissions.budgetOf(request)
-                        .windowMillis()
+                forecast.diskToReserve(budget),
+                budget.windowMillis()
                         .map(window -> window - (long) (1000 * forecast.secondsBack()))
                         .or(() -> restart.flatMap(again ->
                                 again.windowLeft(nowMillis, forecast.estimate().upperSeconds()))),
                 nowMillis,
                 restart.flatMap(Restart::holdLimit)
                         .map(limit -> request.options()
-                                .within(Budget.ofDisk(limit.diskBytes()).orElse(Admissions.budgetOf(request))))
+                                .within(Budget.ofDisk(limit.diskBytes()).orElse(budget)))
                         .orElseGet(request::options),
                 Optional.of(planned.unrehearsed()).filter(views -> !views.isEmpty()),
                 planned.awaitsRehearsal(),

@@ -48,6 +48,8 @@ public final class ExpressionTimer {
     /** After this, one estimate times only {@link #LEAST_BATCHES} of each sample, once. */
     private static final long MOST_NANOS = 600_000_000;
 
+    private static final long MOST_NANOS_OF_A_GLANCE = 100_000_000;
+
     private static final int LEAST_BATCHES = 4;
 
     /** The columns are computed for the rows that pass the filter. Up to {@code freeNanos} for each row are not counted. */
@@ -83,22 +85,24 @@ public final class ExpressionTimer {
 
     private final LongSupplier clock;
     private final long nanosToWarmUp;
+    private final long mostNanos;
     private long spent;
     private long metered;
 
     /** {@code clock} gives nanoseconds. If it stands still, calls are only counted. */
     public ExpressionTimer(LongSupplier clock) {
-        this(clock, MOST_NANOS_TO_WARM_UP);
+        this(clock, MOST_NANOS_TO_WARM_UP, MOST_NANOS);
     }
 
-    private ExpressionTimer(LongSupplier clock, long nanosToWarmUp) {
+    private ExpressionTimer(LongSupplier clock, long nanosToWarmUp, long mostNanos) {
+        this.mostNanos = mostNanos;
         this.clock = clock;
         this.nanosToWarmUp = nanosToWarmUp;
     }
 
     /** For an {@code apply} that is waiting. It errs toward too much, and no refusal rests on it. */
     public static ExpressionTimer forAGlance(LongSupplier clock) {
-        return new ExpressionTimer(clock, MOST_NANOS_TO_WARM_UP_A_GLANCE);
+        return new ExpressionTimer(clock, MOST_NANOS_TO_WARM_UP_A_GLANCE, MOST_NANOS_OF_A_GLANCE);
     }
 
     /**
@@ -132,7 +136,7 @@ public final class ExpressionTimer {
             boolean hasNothingToGain = inAll == 0 || trials.stream().allMatch(Trial::tookNoTime);
             boolean isWarm = (double) runs * ROWS_OF_A_BATCH >= warmUpRows || spent + took > nanosToWarmUp;
             boolean isSure = isWarm && took >= PART_FOR_TIMING * rowsInQuestion * inAll;
-            boolean settled = spent + took > MOST_NANOS
+            boolean settled = spent + took > mostNanos
                     ? runs >= Math.min(count, LEAST_BATCHES)
                     : runs >= count && (hasNothingToGain || isSure);
             if (settled || took > MOST_NANOS_AT_ONCE) {
