@@ -58,8 +58,9 @@ final class Reach {
         return Stream.concat(changed.stream(), live.views().keySet().stream()).collect(Collectors.toSet());
     }
 
-    boolean dropsAny() {
-        return views.stream().filter(view -> changed.contains(view.name())).count() < changed.size();
+    boolean editsSomeAndDropsNone() {
+        return !changed.isEmpty()
+                && views.stream().filter(view -> changed.contains(view.name())).count() == changed.size();
     }
 
     /**
