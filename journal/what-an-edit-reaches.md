@@ -39,6 +39,31 @@ On the 53 changes of Larkspur, `parcels` and `bramble`, classes and transitions 
 What is left is linear: `LiveState`, `Transition` and `StepsByView` lift and lower the whole graph. Only the slice would remove that.
 The large changes of `parcels` reach nearly all its views, and gain nothing.
 
+## Reaching by stores, and not by tables
+That rule made any edit that builds something lay out nearly every view, as all share a table. And a view's normal form holds all that is above it, so
+even one view alone was laid out back to the tables. One line at the bottom of a deep graph cost as much as planning the graph from nothing.
+
+Three things replace it:
+
+- **Groups and rankings that are live, and kept for a view that is not reached, stand.** They are read, and their inputs are not laid out.
+- **Such stores are claimed for their views.** That is what the first rule lacked, when a new view forked a neighbour's groups.
+- **`Neighbours` reaches a view only if it has a stake:** it keeps or reads a store that a new design may replace, or that a changed view gives up, or its groups lack an accumulator.
+  The layout is then made again with those views, and keeps its caches. After three such rounds all views are laid out.
+
+Milliseconds of one thread for planning, in one cold process each, side by side on a busy machine:
+
+| | Before | After |
+|---|--:|--:|
+| `larkspur`, 14 changes | 3,036 | 2,215 |
+| `parcels`, 12 | 2,778 | 2,366 |
+| `mobile-usage`, 8 | 1,077 | 481 |
+| `HardGraph` of 180 views, an edit in the last layer | 2,467 | 895 |
+
+For every change of seven examples, the classes and the numbers of stores, forks and fills were the same, and no golden plan changed. In `HardGraph` 5 of 1,259 stores
+stayed that laying out everything had freed. The one that we read belonged to views that the edit had nothing to do with.
+
+**Wrong guess:** that each round could finish its own attempts. Edits near the root, which change most views, then took a fifth longer than before. A round now counts as the next attempt.
+
 ## Logging differences
 A plan's entry had the whole graph twice, and each node decoded it on the thread that applies writes. It now leaves out what the live version has.
 Among 2,160 views that took logging from 530-830 ms to 45-70 ms. Workers are still sent the whole dataflow.
