@@ -36,6 +36,25 @@ Before, with fewer rows and more writes, it was 12 of 17, and one bound on disk 
 **Bounds on disk within twice the outcome are missed again.** The outcome ends at the swap, while the bound has the merge that may follow and what the retained version gains.
 We did not lower the factor of 1.75, as close looks still count as little as 0.8 of the bytes, and glances 0.43. So a glance's bound can still be passed.
 
+## Why forty machines expected 2.5 to 10 times too long
+In [that run](results/parcels-3B-49354715-timelines.txt) 5 of 10 estimates were within a factor of 2. We expected stale prices, and meant to learn them from the timelines' core-seconds.
+
+**The counts were right.** On one thread, counted steps were 0.6 to 1.3 times the processor time for the large changes of `parcels`. Scaled to 3 billion rows they give 12,500 core-seconds for the first build and 5,600 for change 11, against 10,907 and 4,781.
+
+We infer that the timing of expressions differed, though that run did not record it. A glance gives code 30 ms to warm up, and its timed steps were up to 8 times a close look's. A cluster expected four fifths of them to go away only until its first seconds of work.
+The changes without timed steps were put at 1.4 to 1.7 times the figures below, and three of those with them at 2.8 to 3.5. So a glance now always makes that allowance, and times for 0.1 s at most, where it took 0.6.
+
+| Seconds | First build | 02 | 04 | 05 | 06 | 08 | 09 | 10 | 11 | 12 |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| Taken on forty machines | 200 | 13.8 | 13.0 | 37 | 26 | 24 | 10.8 | 14.0 | 94 | 4.5 |
+| Expected there | 1,996 | 34 | 17 | 153 | 107 | 35 | 18 | 16 | 270 | 3.0 |
+| A glance at 1M rows that each stand for 3,000, on 160 shards, with epochs of 1.6 s | 261 | 12.3 | 10.1 | 48 | 30 | 20 | 12.9 | 11.8 | 197 | 3.8 |
+
+The last line has 9 of 10 within a factor of 2, but it is a model run, with the first guess of the speed. **It was not run on those machines,** and the first build there had the allowance already, so its error is not explained.
+
+**Bounds are not tighter.** On such a cluster they multiply the doubt, 3 to 6, by a share of an eighth, where backfills really kept about four fifths. That eighth is all that the credits guarantee once writes fill the cores.
+A bound of 4 times the outcome needs a change with a window to take its share from the writers, which nothing does today.
+
 ## Planning offline
 Of `plan --from` among 10,080 views, planning the old graph was 57%, the edit 23%, and comparing the two 18%. No cache helps a command that runs once. So it plans only 500 files around the edit,
 and binds the rest on another thread. That took 33 s to 7.2 s, and 70 s of processor time to 19, with the same output. The price is that a far view's state is not found, so a class can look costlier than it is.

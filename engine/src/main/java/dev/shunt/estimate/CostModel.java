@@ -152,7 +152,8 @@ public final class CostModel {
         double likelyWork = workSeconds
                 - (share < spare
                         ? 0
-                        : secondsFor(speed.stepsOfColdCode(count.total(work -> work.timedSteps), count.charge())));
+                        : secondsFor(speed.stepsOfColdCode(
+                                count.total(work -> work.timedSteps), count.charge(), count.wasTimedBriefly())));
         double seconds = speed.overheadSeconds() + waitSeconds + likelyWork / share;
         double leastShare = Math.min(share, shareInABurst(upkeep - freed));
         double slowSeconds = speed.overheadSeconds() + waitSeconds + workSeconds / leastShare;

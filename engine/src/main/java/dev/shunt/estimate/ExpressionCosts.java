@@ -35,6 +35,10 @@ final class ExpressionCosts {
         this.timer = timer;
     }
 
+    boolean areTimedBriefly() {
+        return timer.isBrief();
+    }
+
     /** For each row of the input's source. {@code passes} is how many times over those rows are in question. */
     double perRow(Store.Derived store, StoreInput input, double passes) {
         Sample rows = contents.of(input.flow().source()).rows();

@@ -147,10 +147,13 @@ public record Speed(
         return Math.min(coldSeconds, COLD_PER_WORK * workSeconds);
     }
 
-    /** Those of the steps that were timed for so many rows which will be gone once the code has been compiled. */
-    double stepsOfColdCode(double timedSteps, double rows) {
-        return coldSeconds
-                / FIRST_GUESS.coldSeconds
+    /**
+     * Those of the steps that were timed for so many rows which will be gone once the code has been compiled.
+     *
+     * @param briefly whether the timing was too short to compile it, however warm the cluster is
+     */
+    double stepsOfColdCode(double timedSteps, double rows, boolean briefly) {
+        return (briefly ? 1 : coldSeconds / FIRST_GUESS.coldSeconds)
                 * Math.min(COLD_PART_OF_TIMING * timedSteps, MOST_COLD_STEPS_OF_A_ROW * rows);
     }
 

@@ -221,6 +221,10 @@ final class WorkCount {
         return contents.scansWanted();
     }
 
+    boolean wasTimedBriefly() {
+        return expressions.areTimedBriefly();
+    }
+
     double rowsOf(StoreId store) {
         return contents.of(store).size();
     }

@@ -109,6 +109,13 @@ public final class EstimateRig implements AutoCloseable {
         return enlargedModel(engine, live, plan, times, budget, clock).forecast();
     }
 
+    Forecast forecastEnlarged(Plan plan, int times, Speed speed, ExpressionTimer timer) {
+        var scope = new Scope(live, plan);
+        Observations observed =
+                observe(engine, plan, scope, smallCloseLook(scope, SHARDS), times, Observations.Traffic.NONE);
+        return new CostModel(plan, scope, observed, speed, Budget.UNLIMITED, timer).forecast();
+    }
+
     /** Stores of a few rows, such as the clock's, stay as they are. */
     Forecast forecastEnlarged(Plan plan, int times, Observations.Traffic traffic) {
         var scope = new Scope(live, plan);

@@ -8,6 +8,7 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
+import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.planner.Plan;
 import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.Shapes;
@@ -87,6 +88,21 @@ class ExpressionCostsTest {
     }
 
     /** Its time would pass for the cluster's slowness, and the next such change would pay for its expressions twice over. */
+    @Test
+    void aGlanceExpectsCallsToGetFasterOnAnyClusterAndTakesLittleTimeOverIt() {
+        Plan plan = planOf(CALL);
+        var warm = new Speed(500_000_000, 0.4, 0, 3, 2, 1e12);
+        LongSupplier glancing = clock(_ -> COLD_NANOS);
+        Estimate glance = rig.forecastEnlarged(plan, 200_000, warm, ExpressionTimer.forAGlance(glancing))
+                .estimate();
+        Estimate close = rig.forecastEnlarged(plan, 200_000, warm, new ExpressionTimer(clock(_ -> COLD_NANOS)))
+                .estimate();
+
+        assertThat(glance.seconds()).isLessThan(close.seconds() / 2);
+        assertThat(glance.upperSeconds()).isCloseTo(close.upperSeconds(), withinPercentage(5));
+        assertThat(glancing.getAsLong()).isLessThan(150_000_000);
+    }
+
     @Test
     void aChangeThatIsMostlyExpressionsSaysNothingOfTheClustersSpeed() {
         assertThat(forecast(CALL, Budget.UNLIMITED, clock(_ -> 10 * COLD_NANOS))
@@ -230,9 +246,12 @@ class ExpressionCostsTest {
     }
 
     private Forecast forecast(String expression, Budget budget, LongSupplier clock) {
-        Plan plan = rig.plan(SCANS
+        return rig.forecastEnlarged(planOf(expression), 200, budget, clock);
+    }
+
+    private Plan planOf(String expression) {
+        return rig.plan(SCANS
                 + "CREATE MATERIALIZED VIEW v AS SELECT depot, sum(%s) FROM scans GROUP BY 1;".formatted(expression));
-        return rig.forecastEnlarged(plan, 200, budget, clock);
     }
 
     /** Goes on at each reading, by an amount that depends on how many there have been. */

@@ -217,7 +217,8 @@ final class Planning {
             } else if (next.isPresent()) {
                 blueprint = next.get();
             } else {
-                boolean mayBeReread = !designsAll && round == 1 && neighbours.keepsAll() && reach.editsSomeAndDropsNone();
+                boolean mayBeReread =
+                        !designsAll && round == 1 && neighbours.keepsAll() && reach.editsSomeAndDropsNone();
                 return new Designed(blueprint, readings, reached, mayBeReread);
             }
         }

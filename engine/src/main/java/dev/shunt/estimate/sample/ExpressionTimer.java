@@ -105,6 +105,11 @@ public final class ExpressionTimer {
         return new ExpressionTimer(clock, MOST_NANOS_TO_WARM_UP_A_GLANCE, MOST_NANOS_OF_A_GLANCE);
     }
 
+    /** Whether it is for a glance, which leaves most code no time to be compiled. */
+    public boolean isBrief() {
+        return mostNanos < MOST_NANOS;
+    }
+
     /**
      * The nanoseconds that each of the formulas takes for a row. The first that needs a call pays for it.
      *
