@@ -1,5 +1,6 @@
 package dev.shunt.cli;
 
+import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.client.ClusterUrl;
 import java.lang.reflect.Constructor;
 import java.lang.reflect.Field;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -32,6 +34,12 @@ final class PlainArguments {
 
     /** Empty unless the arguments are plain. */
     static <C> Optional<C> parse(Class<C> type, List<String> arguments) {
+        // The JVM makes a class for each kind of annotation that is read, and the one that takes longest comes last.
+        Thread.ofPlatform()
+                .daemon()
+                .start(() -> Stream.of(ClusterOptions.class.getDeclaredFields()).forEach(field -> {
+                    var _ = field.getAnnotation(Option.class);
+                }));
         try {
             var parser = new PlainArguments();
             C command = parser.create(type);

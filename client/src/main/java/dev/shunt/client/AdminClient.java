@@ -95,6 +95,9 @@ public class AdminClient implements AutoCloseable {
             var _ = PlainJson.read(PlainJson.write(new MigrationApi.Watch(0)), MigrationApi.Watch.class);
             if (withMapper) {
                 Json.prepare(MigrationReport.class);
+            } else {
+                PlainJson.prepare(MigrationApi.ApplyRequest.class);
+                PlainJson.prepare(ApplyReply.class);
             }
         });
         Thread.ofPlatform().daemon().start(() -> {

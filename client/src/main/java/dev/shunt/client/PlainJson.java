@@ -16,6 +16,7 @@ import java.lang.reflect.RecordComponent;
 import java.lang.reflect.Type;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Locale;
@@ -54,6 +55,19 @@ public final class PlainJson {
     }
 
     private PlainJson() {}
+
+    /** Spares the first value of this type the reflection on it, and on all that it may hold. */
+    static void prepare(Type type) {
+        prepare(type, new HashSet<>());
+    }
+
+    private static void prepare(Type type, Set<Type> seen) {
+        if (type instanceof ParameterizedType container) {
+            prepare(container.getActualTypeArguments()[0], seen);
+        } else if (type instanceof Class<?> plain && plain.isRecord() && seen.add(plain)) {
+            SHAPES.get(plain).components.forEach(component -> prepare(component.getGenericType(), seen));
+        }
+    }
 
     /** It writes a record's components, and none of the fields that {@link Json} derives from them. */
     public static String write(Object value) {
