@@ -133,7 +133,7 @@ public final class Blueprint implements LayoutContext {
                 .forEach(level -> excluded.add(level.id()));
         var found = new HashMap<Identity, FactGrouping>();
         for (GroupDesign groups : all) {
-            if (policy.allowsGroupedFacts() && !excluded.contains(groups.id())) {
+            if (policy.allowsGroupedFacts() && !groups.stands() && !excluded.contains(groups.id())) {
                 FactGrouping.of(groups, this, precedent)
                         .ifPresent(grouping -> found.putAll(grouping.withLevels(groups)));
             }
@@ -158,7 +158,10 @@ public final class Blueprint implements LayoutContext {
 
     /** An empty blueprint for more views, which repeats none of this one's searches. */
     public Blueprint reaching(Predicate<String> views) {
-        return new Blueprint(precedent, policy, changes, views, hindsight, 1, orders, groupKeys, snowflakes.found());
+        // Facts are grouped by one decision for all that is laid out.
+        var learnt = new Hindsight(
+                hindsight.allowsSpareLookups(), hindsight.laterIndexes(), hindsight.firstStages(), Map.of());
+        return new Blueprint(precedent, policy, changes, views, learnt, 1, orders, groupKeys, snowflakes.found());
     }
 
     boolean stands(Identity store) {
