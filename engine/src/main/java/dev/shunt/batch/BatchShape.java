@@ -264,7 +264,7 @@ public record BatchShape(RowOrder order, int width, int partitionWidth, Combine 
             return hashes;
         }
         Vector values = order.valuesOfParts(1, rows)[0];
-        if (rows.size() <= Vector.MOST_ROWS
+        if (rows.size() <= Vector.USUAL_ROWS
                 || values == null
                 || Vectors.longsOf(values) != null
                 || !Vectors.repeats(values, rows.size())) {

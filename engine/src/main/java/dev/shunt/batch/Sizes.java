@@ -10,18 +10,29 @@ import dev.shunt.value.vector.Vector;
  * @param blockRows the most rows of a stored block
  * @param bufferRows how many rows are gathered before they are added up, and sent or spilled
  * @param mergedRuns how many runs of about one size are merged into one
+ * @param scanRows what takes the place of {@code batchRows} in a backfill's scans. Those read all that they decode, and nobody waits for
+ *     their first rows, so they do less for each batch by having fewer
  */
-public record Sizes(int batchRows, int blockRows, int bufferRows, int mergedRuns) {
-    public static final Sizes STANDARD = new Sizes(Vector.MOST_ROWS, Vector.MOST_ROWS, 1 << 16, 4);
+public record Sizes(int batchRows, int blockRows, int bufferRows, int mergedRuns, int scanRows) {
+    public static final Sizes STANDARD = new Sizes(Vector.USUAL_ROWS, Vector.USUAL_ROWS, 1 << 16, 4, Vector.MOST_ROWS);
+
+    public Sizes(int batchRows, int blockRows, int bufferRows, int mergedRuns) {
+        this(batchRows, blockRows, bufferRows, mergedRuns, batchRows);
+    }
 
     public Sizes {
         if (Math.min(batchRows, blockRows) < 1
-                || Math.max(batchRows, blockRows) > Vector.MOST_ROWS
+                || Math.max(scanRows, blockRows) > Vector.MOST_ROWS
+                || scanRows < batchRows
                 || bufferRows < 1
                 || mergedRuns < 2) {
             throw new IllegalArgumentException(
                     "The engine cannot work with batches of %d, blocks of %d, buffers of %d and merges of %d"
                             .formatted(batchRows, blockRows, bufferRows, mergedRuns));
         }
+    }
+
+    public Sizes ofScans() {
+        return new Sizes(scanRows, blockRows, bufferRows, mergedRuns);
     }
 }

@@ -25,7 +25,7 @@ final class FlowByColumns {
     private static final int MOST_PARTS = 512;
 
     private static final long MOST_BYTES_OF_LONG_VALUES = 1 << 20;
-    private static final long BYTES_PER_PART = (long) Long.BYTES * Vector.MOST_ROWS;
+    private static final long BYTES_PER_PART = (long) Long.BYTES * Vector.USUAL_ROWS;
 
     /** Those of the source's rows that are to be given, and the flow's columns for them, or null if these are still to be computed. */
     record Passed(int[] rows, int size, Vector[] columns) {}

@@ -67,7 +67,7 @@ public final class RunWriter {
 
     public void add(WeightedBatch batch) {
         // In slices, so that each stays in the processor's cache while it is hashed and packed.
-        int slices = Math.max(1, batch.size() / Vector.MOST_ROWS);
+        int slices = Math.max(1, batch.size() / Vector.USUAL_ROWS);
         for (long slice = 0; slice < slices && batch.size() > 0; slice++) {
             addSlice(batch.slice((int) (slice * batch.size() / slices), (int) ((slice + 1) * batch.size() / slices)));
         }

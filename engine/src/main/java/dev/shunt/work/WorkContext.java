@@ -80,6 +80,11 @@ public final class WorkContext implements AutoCloseable {
         return new WorkContext(this, work, limit, sizes, other);
     }
 
+    /** One that has no limit of its own, and whose children work in {@linkplain Sizes#scanRows long batches}. */
+    public WorkContext forScans() {
+        return new WorkContext(this, name, Long.MAX_VALUE, sizes.ofScans(), monitor);
+    }
+
     public Sizes sizes() {
         return sizes;
     }

@@ -16,10 +16,12 @@ public final class RandomSizes {
 
     public static Sizes tiny(long seed) {
         var random = new SplittableRandom(seed);
+        int batchRows = random.nextInt(1, LARGEST + 1);
         return new Sizes(
+                batchRows,
                 random.nextInt(1, LARGEST + 1),
                 random.nextInt(1, LARGEST + 1),
-                random.nextInt(1, LARGEST + 1),
-                random.nextInt(2, LARGEST + 1));
+                random.nextInt(2, LARGEST + 1),
+                random.nextInt(batchRows, LARGEST + 1));
     }
 }

@@ -116,12 +116,13 @@ final class NumberKernels {
         if (!type.kind().integral() && type.kind() != Type.Kind.NUMERIC) {
             return null;
         }
-        Vector zeros = Vector.repeating(type.kind().integral() ? (Object) 0L : BigDecimal.ZERO);
+        Kernel zeros = o.compiler()
+                .compile(new Expression.Constant(type.kind().integral() ? (Object) 0L : BigDecimal.ZERO, type));
         Kernel operand = o.get(0);
         boolean negates = o.call().function() == Function.NEGATE;
         return batch -> {
             Vector value = operand.apply(batch);
-            Vector negated = calculate(Function.SUBTRACT, type.kind(), zeros, value, batch.size());
+            Vector negated = calculate(Function.SUBTRACT, type.kind(), zeros.apply(batch), value, batch.size());
             return negates || negated == null
                     ? negated
                     : LogicKernels.extreme(LogicKernels.GREATER, value, negated, batch.size());

@@ -43,7 +43,7 @@ final class PieceScan implements AutoCloseable {
         this.plan = plan;
         limit = builder.resources.limit();
         guard = new BackgroundGuard(limit, plan::hasEnded);
-        work = builder.resources.pool().child("a backfill's scan", limit.bytes(), new WorkMonitor() {
+        work = builder.resources.pool().forScans().child("a backfill's scan", limit.bytes(), new WorkMonitor() {
             @Override
             public void check() {
                 guard.check();

@@ -66,7 +66,7 @@ public final class Router {
             while (packs && next < shardAt.length && leaders.get(shardAt[next]).equals(node)) {
                 next++;
             }
-            int most = packs ? Vector.MOST_ROWS : rows.size();
+            int most = packs ? Vector.USUAL_ROWS : rows.size();
             for (int from = starts[place]; from < starts[next]; from += most) {
                 int[] chosen = Arrays.copyOfRange(order, from, Math.min(starts[next], from + most));
                 WeightedBatch its = rows.select(chosen, chosen.length);

@@ -70,7 +70,7 @@ final class PassForecast {
     void tried(int rows, long nanos) {
         spentNanos += nanos;
         nanosPerRow[batches++ % BATCHES_JUDGED] = (double) nanos / Math.max(1, rows);
-        batchRows = Math.clamp(rows * BATCH_NANOS / Math.max(1, nanos), LEAST_ROWS, Vector.MOST_ROWS);
+        batchRows = Math.clamp(rows * BATCH_NANOS / Math.max(1, nanos), LEAST_ROWS, Vector.USUAL_ROWS);
     }
 
     /** Not before the limit has been spent, by when the code is compiled, and not if starting again would take longer. */

@@ -32,7 +32,7 @@ public final class ShardGuard implements WorkMonitor {
     private static final long MOST_BYTES_OF_A_BATCH = 4 << 20;
 
     /** Fewer cannot take long without passing some store's own allowance. */
-    private static final int LEAST_ROWS_FORECAST = 2 * Vector.MOST_ROWS;
+    private static final int LEAST_ROWS_FORECAST = 2 * Vector.USUAL_ROWS;
 
     private final EpochGuard epoch;
     private final TimeSheet sheet;

@@ -95,7 +95,8 @@ final class JoinSide {
         WeightedBatch stored = keyed.rows();
         if (onlyPicks) {
             return new KeyedRows(
-                    new WeightedBatch(compute(stored, null), stored.weights(), stored.size()), keyed.keys());
+                    new WeightedBatch(compute(stored, stored.asBatch()), stored.weights(), stored.size()),
+                    keyed.keys());
         }
         Batch passed = filter.apply(stored.asBatch());
         if (passed.size() == 0) {
@@ -106,13 +107,12 @@ final class JoinSide {
                 keyed.keys() == null ? null : KeyedRows.select(keyed.keys(), passed.sourceRows(), passed.size()));
     }
 
-    /** @param passed null if the side {@link #onlyPicks} */
     private Vector[] compute(WeightedBatch stored, Batch passed) {
         var result = new Vector[columns.length];
         for (int column = 0; column < result.length; column++) {
             if (picked[column] >= 0) {
                 Vector all = stored.columns()[picked[column]];
-                result[column] = passed == null || all == null ? all : passed.column(picked[column]);
+                result[column] = onlyPicks || all == null ? all : passed.column(picked[column]);
             } else if (columns[column] != null) {
                 result[column] = columns[column].evaluate(passed);
             }

@@ -287,7 +287,9 @@ final class StackPartition {
     /** A page, with at least so many more on either side. */
     private Window covering(RowPage page, int behind, int ahead) {
         List<RowPage> wanted = around(page, behind, page, ahead);
-        return offsetOf(wanted) >= 0 && kept.rows.size() <= Vector.MOST_ROWS ? kept : window(page, behind, page, ahead);
+        return offsetOf(wanted) >= 0 && kept.rows.size() <= Vector.USUAL_ROWS
+                ? kept
+                : window(page, behind, page, ahead);
     }
 
     /** Where these pages lie among those that are kept, or -1. */

@@ -107,7 +107,7 @@ class PassForecastTest {
         shard.run(
                 views,
                 _ -> shard.inBatches(
-                        ROWS, () -> BatchCursor.of(rows, Vector.MOST_ROWS), compute.andThen(keep), compute));
+                        ROWS, () -> BatchCursor.of(rows, Vector.USUAL_ROWS), compute.andThen(keep), compute));
     }
 
     private static IntStream numbersIn(WeightedBatch batch) {

@@ -369,7 +369,7 @@ class RankingOperatorTest {
     }
 
     private static List<Weighted> rowsOf(WeightedBatch batch) {
-        return Batches.rows(BatchCursor.of(batch, Vector.MOST_ROWS));
+        return Batches.rows(BatchCursor.of(batch, Vector.USUAL_ROWS));
     }
 
     private static void assertSame(

@@ -90,7 +90,7 @@ final class RankingRig {
 
     Map<String, Trace> additions(WeightedBatch fed) {
         BatchShape shape = input.shape().rows();
-        List<WeightedBatch> parts = BatchCursor.of(fed, Vector.MOST_ROWS).toList().stream()
+        List<WeightedBatch> parts = BatchCursor.of(fed, Vector.USUAL_ROWS).toList().stream()
                 .map(batch -> conversion.apply(batch.asBatch(), batch.weights()))
                 .toList();
         return parts.isEmpty()

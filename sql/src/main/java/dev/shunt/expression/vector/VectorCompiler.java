@@ -167,13 +167,12 @@ public final class VectorCompiler {
     /** One that is too large to keep is computed for each batch, and counts against the work that the batch is for. */
     private static VectorEvaluator constant(Evaluator evaluator) {
         if (evaluator.isFolded()) {
-            Vector constant = Vector.repeating(evaluator.evaluate(new Object[0]));
-            return _ -> constant;
+            return new Repeated(evaluator.evaluate(new Object[0]));
         }
-        return _ -> {
+        return batch -> {
             Object value = evaluator.evaluate(new Object[0]);
             Supervision.hold(LongValues.bytesOf(value));
-            return Vector.repeating(value);
+            return Vector.repeating(value, batch.size());
         };
     }
 

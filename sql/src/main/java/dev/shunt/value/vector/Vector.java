@@ -9,7 +9,10 @@ import java.math.BigDecimal;
 /** One column's values for some rows. Its arrays never change, and may be longer than there are rows. */
 public sealed interface Vector permits Vector.Longs, Vector.Decimals, Vector.Coded, Utf8Vector {
     /** No batch has more rows. */
-    int MOST_ROWS = 1024;
+    int MOST_ROWS = 4096;
+
+    /** Nor has any more than this, unless it is of a long scan. */
+    int USUAL_ROWS = 1024;
 
     Object get(int row);
 
@@ -29,9 +32,13 @@ public sealed interface Vector permits Vector.Longs, Vector.Decimals, Vector.Cod
 
     /** The same value for as many rows as a batch can have. */
     static Vector repeating(Object value) {
+        return repeating(value, MOST_ROWS);
+    }
+
+    static Vector repeating(Object value, int rows) {
         var builder = new VectorBuilder(1);
         builder.add(value);
-        return builder.build().select(new int[MOST_ROWS], MOST_ROWS);
+        return builder.build().select(new int[rows], rows);
     }
 
     /** Values of one form. {@code nulls} is null if there are none; where it is set, the long means nothing. */

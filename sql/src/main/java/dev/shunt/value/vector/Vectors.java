@@ -100,7 +100,8 @@ public final class Vectors {
                 yield new Utf8Vector(bytes, kept);
             }
             case Vector.Coded all -> {
-                Vector.Coded few = all.dictionary().length > Vector.MOST_ROWS ? (Vector.Coded) trimmed(all, size) : all;
+                Vector.Coded few =
+                        all.dictionary().length > Vector.USUAL_ROWS ? (Vector.Coded) trimmed(all, size) : all;
                 int none = few.dictionary().length;
                 var codes = new int[size];
                 for (int row = 0; row < size; row++) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
 
 /** Prints the nanoseconds that some formulas take for a row, in batches and row by row. */
 final class KernelBenchmark {
-    private static final int ROWS = Vector.MOST_ROWS;
+    private static final int ROWS = Vector.USUAL_ROWS;
     private static final int BATCHES = 100;
     private static final List<String> FORMULAS = List.of(
             "round(m * (100 - i) * 0.01, 2)",
