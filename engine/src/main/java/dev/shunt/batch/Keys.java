@@ -46,13 +46,13 @@ public final class Keys {
     /** The same for rows that are already in that order. */
     public static Keys ofSorted(RowOrder order, int width, WeightedBatch rows) {
         int[] starts = order.keyStarts(width, rows);
-        var keyOfRow = new int[rows.size()];
-        for (int row = 0, key = 0; row < keyOfRow.length; row++) {
+        int count = starts.length - 1;
+        int[] keyOfRow = count == rows.size() ? Vectors.newAscending(count) : new int[rows.size()];
+        for (int row = 0, key = 0; count < keyOfRow.length && row < keyOfRow.length; row++) {
             key += row == starts[key + 1] ? 1 : 0;
             keyOfRow[row] = key;
         }
         Vector[] columns = order.valuesOfParts(width, rows);
-        int count = starts.length - 1;
         return new Keys(
                 order.ofKeys(width),
                 count == rows.size() ? new WeightedBatch(columns, null, count) : pick(columns, starts, count),
@@ -131,12 +131,13 @@ public final class Keys {
 
     /** Those in which no part is NULL, as a join needs them. */
     public Keys withoutNulls() {
-        int[] kept = Vectors.newAscending(size());
+        int[] kept = null;
         int count = size();
         for (Vector column : columns()) {
             if (column instanceof Vector.Longs longs && longs.nulls() == null) {
                 continue;
             }
+            kept = kept == null ? Vectors.newAscending(count) : kept;
             int before = count;
             count = 0;
             for (int index = 0; index < before; index++) {

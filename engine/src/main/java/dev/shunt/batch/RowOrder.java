@@ -129,6 +129,13 @@ public record RowOrder(List<Part> parts) {
 
     /** For rows in this order: each row at which the first {@code width} parts change, from 0 on, and then the number of rows. */
     public int[] keyStarts(int width, WeightedBatch rows) {
+        if (width > 0
+                && rows.size() > 1
+                && parts.getFirst().column() >= 0
+                && ValueOrder.differFromNeighbours(
+                        rows.columns()[parts.getFirst().column()], rows.size())) {
+            return Vectors.newAscending(rows.size() + 1);
+        }
         var changes = new boolean[rows.size()];
         for (int part = 0; part < width && changes.length > 1; part++) {
             Part each = parts.get(part);

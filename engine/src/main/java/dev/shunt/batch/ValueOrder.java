@@ -79,6 +79,19 @@ public final class ValueOrder {
                         && decimals.scales()[first] != decimals.scales()[second]);
     }
 
+    /** True only if no row equals the one before it. It tells that only of plain longs. */
+    static boolean differFromNeighbours(Vector column, int size) {
+        if (!(column instanceof Vector.Longs(var _, long[] values, boolean[] nulls)) || nulls != null) {
+            return false;
+        }
+        for (int row = 1; row < size; row++) {
+            if (values[row] == values[row - 1]) {
+                return false;
+            }
+        }
+        return true;
+    }
+
     /** Sets the flag of each row that differs from the one before it. */
     static void flagChanges(RowOrder.Part part, Vector column, boolean[] changes) {
         if (column instanceof Vector.Longs(var _, long[] values, boolean[] nulls) && nulls == null) {

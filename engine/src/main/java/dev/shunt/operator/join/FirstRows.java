@@ -9,10 +9,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Collects the first row of each of some keys into one batch. Long values are charged to the context until that is closed. */
+/** Collects the first row of each of some keys. Long values are charged to the context until that is closed. */
 final class FirstRows {
-    /** A selection keeps the values of its whole block alive, which is harmless for so many. */
-    private static final int UNTRIMMED_PIECES = 4;
+    /** So many batches are kept whole, which spares copying their rows twice. */
+    private static final int WHOLE_PIECES = 4;
 
     private final JoinSide side;
     private final WorkContext work;
@@ -30,18 +30,38 @@ final class FirstRows {
         var rowOfKey = new int[keys.size()];
         Arrays.fill(rowOfKey, -1);
         for (KeyedRows batch = partners.next(); batch != null; batch = partners.next()) {
-            var firsts = new int[batch.size()];
-            int count = 0;
-            for (int row = 0; row < firsts.length; row++) {
-                int key = batch.keys()[row];
-                if (key >= 0 && rowOfKey[key] < 0) {
-                    rowOfKey[key] = size + count;
-                    firsts[count++] = row;
-                }
+            if (pieces.size() < WHOLE_PIECES) {
+                addWhole(batch, rowOfKey);
+            } else {
+                addFirsts(batch, rowOfKey);
             }
-            add(batch.rows(), firsts, count);
         }
         return rowOfKey;
+    }
+
+    private void addWhole(KeyedRows batch, int[] rowOfKey) {
+        int[] keys = batch.keys();
+        boolean any = false;
+        for (int row = 0; row < batch.size(); row++) {
+            if (keys[row] >= 0 && rowOfKey[keys[row]] < 0) {
+                rowOfKey[keys[row]] = size + row;
+                any = true;
+            }
+        }
+        add(batch.rows(), null, any ? batch.size() : 0);
+    }
+
+    private void addFirsts(KeyedRows batch, int[] rowOfKey) {
+        var firsts = new int[batch.size()];
+        int count = 0;
+        for (int row = 0; row < firsts.length; row++) {
+            int key = batch.keys()[row];
+            if (key >= 0 && rowOfKey[key] < 0) {
+                rowOfKey[key] = size + count;
+                firsts[count++] = row;
+            }
+        }
+        add(batch.rows(), firsts, count);
     }
 
     /** Adds the first {@code count} of these rows, which ascend. */
@@ -53,8 +73,7 @@ final class FirstRows {
         for (int column : side.wanted) {
             Vector all = rows.columns()[side.keyWidth + column];
             Vector values = count == rows.size() ? all : all.select(chosen, count);
-            columns[side.keyWidth + column] =
-                    pieces.size() < UNTRIMMED_PIECES ? values : Vectors.trimmed(values, count);
+            columns[side.keyWidth + column] = pieces.size() < WHOLE_PIECES ? values : Vectors.trimmed(values, count);
         }
         var piece = new WeightedBatch(columns, rows.weights(), count);
         // One batch is of bounded size as it is, and most lookups have no more.
@@ -79,6 +98,8 @@ final class FirstRows {
             int key = keyOfFact[fact];
             rowOfFact[fact] = key < 0 ? -1 : facts.weights[fact] < 0 ? oldRowOfKey[key] : newRowOfKey[key];
         }
-        return new FoundRows(Coalescing.concatenate(pieces), rowOfFact);
+        return pieces.size() > 1
+                ? new FoundRows(new PiecedRows(pieces), size, rowOfFact)
+                : new FoundRows(Coalescing.concatenate(pieces), rowOfFact);
     }
 }

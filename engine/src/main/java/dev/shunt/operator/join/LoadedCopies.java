@@ -198,9 +198,20 @@ final class LoadedCopies {
             cursor = null;
             columns = columns == null ? new NarrowColumn[0] : columns;
             Arrays.stream(columns).filter(Objects::nonNull).forEach(NarrowColumn::finish);
+            interleave();
             var keys = new KeyDirectory(this::keys, size);
             held.resize(bytesOfColumns() + keys.heapBytes());
             loaded = new Loaded((column, rows, count) -> columns[column].select(rows, count), size, keys);
+        }
+
+        /** A copy of no more rows than a buffer stays in the processor's cache as it is. */
+        private void interleave() {
+            if (size > memory.sizes().bufferRows() && held.tryResize(2 * bytesOfColumns())) {
+                NarrowColumn.interleave(Arrays.stream(columns)
+                        .skip(side.keyWidth)
+                        .filter(Objects::nonNull)
+                        .toList());
+            }
         }
 
         private Vector[] keys() {

@@ -69,6 +69,10 @@ final class LongDirectory {
     int[] find(Vector.Longs wanted, int count) {
         long[] values = wanted.values();
         var found = new int[count];
+        if (shift == 0) {
+            findInOwnBuckets(wanted, found);
+            return found;
+        }
         var ends = new int[count];
         for (int row = 0; row < count; row++) {
             if (values[row] >= least && values[row] <= greatest && !wanted.isNull(row)) {
@@ -77,7 +81,7 @@ final class LongDirectory {
                 ends[row] = starts[bucket + 1];
             }
         }
-        for (int row = 0; shift > 0 && row < count; row++) {
+        for (int row = 0; row < count; row++) {
             found[row] = firstWithTag(values[row], found[row], ends[row]);
         }
         for (int row = 0; sparse != null && row < count; row++) {
@@ -89,6 +93,18 @@ final class LongDirectory {
             found[row] |= (ends[row] - 1 - found[row]) >> (Integer.SIZE - 1);
         }
         return found;
+    }
+
+    private void findInOwnBuckets(Vector.Longs wanted, int[] found) {
+        long[] values = wanted.values();
+        for (int row = 0; row < found.length; row++) {
+            if (values[row] >= least && values[row] <= greatest && !wanted.isNull(row)) {
+                int bucket = (int) (values[row] - least);
+                found[row] = starts[bucket] | (starts[bucket + 1] - 1 - starts[bucket]) >> (Integer.SIZE - 1);
+            } else {
+                found[row] = -1;
+            }
+        }
     }
 
     /** At least {@code until} if there is none. Among sparse keys it gives up after one word, as their bucket may have any length. */

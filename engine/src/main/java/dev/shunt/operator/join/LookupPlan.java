@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Function;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
@@ -28,8 +29,11 @@ import java.util.stream.Stream;
 final class LookupPlan {
     sealed interface Stage permits LookupSide, Conjuncts {}
 
-    /** @param reads the lookups without which it cannot be tested */
-    private record Conjuncts(BatchFilter filter, List<LookupSide> reads) implements Stage {}
+    /**
+     * @param mustFind those whose conjunct asks only for a row, and is not in the filter
+     * @param reads the lookups without which it cannot be tested
+     */
+    private record Conjuncts(List<LookupSide> mustFind, BatchFilter filter, List<LookupSide> reads) implements Stage {}
 
     /** A filter that lets through no more than one in so many facts is worth testing twice. */
     private static final int SELECTIVE_SHARE = 4;
@@ -95,12 +99,23 @@ final class LookupPlan {
             List<Expression> ready = waiting.stream()
                     .filter(conjunct -> awaitedBy(conjunct).isEmpty())
                     .toList();
-            Expression all = Expressions.and(ready);
-            stages.add(new Conjuncts(BatchFilter.of(all, new VectorCompiler()), readBy(all, List.of())));
+            Expression others = Expressions.and(
+                    ready.stream().filter(each -> testedForARow(each).isEmpty()).toList());
+            stages.add(new Conjuncts(
+                    ready.stream().flatMap(each -> testedForARow(each).stream()).toList(),
+                    BatchFilter.of(others, new VectorCompiler()),
+                    readBy(Expressions.and(ready), List.of())));
             waiting.removeAll(ready);
         }
         stages.addAll(
                 lookups.stream().filter(lookup -> !stages.contains(lookup)).toList());
+    }
+
+    private Optional<LookupSide> testedForARow(Expression conjunct) {
+        return conjunct instanceof Expression.Column column
+                ? Optional.ofNullable(lookupOfColumn[column.index()])
+                        .filter(lookup -> lookup.tellsOfARow(column.index()))
+                : Optional.empty();
     }
 
     private List<LookupSide> awaitedBy(Expression expression) {
@@ -170,7 +185,7 @@ final class LookupPlan {
                 case LookupSide lookup -> rows.found[lookup.number] = finder.find(lookup, rows.keysOf(lookup), work);
                 case Conjuncts conjuncts -> {
                     int before = rows.batch.size();
-                    Batch passed = conjuncts.filter.apply(rows.batch);
+                    Batch passed = conjuncts.filter.apply(rows.havingRows(conjuncts.mustFind));
                     work.countSteps(before - passed.size());
                     if (selective == null
                             && 2 * before > work.sizes().batchRows()
@@ -205,7 +220,15 @@ final class LookupPlan {
             LookupSide lookup = column < width ? lookupOfColumn[column] : null;
             return lookup == null
                     ? own.column(column, weights.size())
-                    : found[lookup.number].column(lookup.side.keyWidth + column - lookup.offset, weights.size());
+                    : lookup.column(column, found[lookup.number], batch);
+        }
+
+        Batch havingRows(List<LookupSide> lookups) {
+            Batch left = batch;
+            for (LookupSide lookup : lookups) {
+                left = found[lookup.number].havingRows(left);
+            }
+            return left;
         }
 
         AskedKeys keysOf(LookupSide lookup) {

@@ -32,13 +32,25 @@ final class LookupSide implements LookupPlan.Stage {
     private final List<VectorEvaluator> key;
     private final Store store;
 
+    /** For each of its columns that is a constant, and so is not among those of the {@link #side}. */
+    private final VectorEvaluator[] constants;
+
     LookupSide(Source.LookedUp whole, int number, int offset, BitSet wanted, Function<StoreId, Store> stores) {
         this.number = number;
         this.offset = offset;
         source = whole.lookups().get(number);
         store = stores.apply(source.side().store());
-        side = new JoinSide(source.side(), store, store.keyColumns().size(), wanted);
-        key = source.key().stream().map(new VectorCompiler()::compile).toList();
+        var compiler = new VectorCompiler();
+        var varying = (BitSet) wanted.clone();
+        constants = new VectorEvaluator[source.side().columns().size()];
+        wanted.stream()
+                .filter(column -> source.side().columns().get(column) instanceof Expression.Constant)
+                .forEach(column -> {
+                    constants[column] = compiler.compile(source.side().columns().get(column));
+                    varying.clear(column);
+                });
+        side = new JoinSide(source.side(), store, store.keyColumns().size(), varying);
+        key = source.key().stream().map(compiler::compile).toList();
         firstWithSameKey = IntStream.rangeClosed(0, number)
                 .filter(other -> whole.lookups().get(other).key().equals(source.key())
                         && whole.lookups().get(other).referrers().isPresent() == isCopy())
@@ -68,6 +80,19 @@ final class LookupSide implements LookupPlan.Stage {
     /** Whether facts that are in the order of their store ask for keys in the order of this one. */
     boolean isInStep() {
         return sharedWidth == side.keyWidth;
+    }
+
+    /** One of the source's columns, for the facts that have found these rows. */
+    Vector column(int column, FoundRows found, Batch facts) {
+        VectorEvaluator constant = constants[column - offset];
+        return constant == null
+                ? found.column(side.keyWidth + column - offset, facts.size())
+                : found.whereFound(constant.evaluate(facts), facts.size());
+    }
+
+    /** Whether one of the source's columns is TRUE just where it finds a row. */
+    boolean tellsOfARow(int column) {
+        return source.side().columns().get(column - offset).equals(Expression.TRUE);
     }
 
     Vector[] keyOf(Batch rows) {

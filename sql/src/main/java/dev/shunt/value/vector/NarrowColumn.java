@@ -4,6 +4,8 @@ import dev.shunt.value.LongForm;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /**
  * A long column that is held on the heap to be read in any order. Most values take a byte or two where a vector takes eight, so that
@@ -22,7 +24,7 @@ public final class NarrowColumn {
     private Dictionary dictionary;
 
     // Each is null until some long needs it. A row's own scale is that of the form, less its missing decimals.
-    private boolean[] nulls;
+    private NarrowLongs nulls;
     private NarrowLongs missingDecimals;
 
     /** Null unless there are texts in bytes, or values of several forms. Those stay as they are. */
@@ -75,12 +77,13 @@ public final class NarrowColumn {
 
     private void addNulls(boolean[] flags, int count) {
         if (nulls == null && flags != null) {
-            nulls = new boolean[Math.max(expectedSize, size + count)];
-        } else if (nulls != null && nulls.length < size + count) {
-            nulls = Arrays.copyOf(nulls, size + size / 2 + count);
+            nulls = new NarrowLongs(expectedSize);
+            nulls.skip(size);
         }
         if (flags != null) {
-            System.arraycopy(flags, 0, nulls, size, count);
+            nulls.addFlags(flags, count);
+        } else if (nulls != null) {
+            nulls.skip(count);
         }
     }
 
@@ -125,24 +128,31 @@ public final class NarrowColumn {
         }
     }
 
+    /**
+     * Puts the values of each row of some finished columns side by side, so that a row costs one miss of the processor's cache, and not
+     * one for each column. It takes their bytes once more while it runs.
+     */
+    public static void interleave(List<NarrowColumn> columns) {
+        NarrowLongs.interleave(columns.stream()
+                .flatMap(column -> Stream.of(column.numbers, column.nulls, column.missingDecimals))
+                .filter(Objects::nonNull)
+                .toList());
+    }
+
     /** The values of the first {@code count} of these rows. */
     public Vector select(int[] rows, int count) {
         if (pieces != null) {
             return pieces.getFirst().values.select(rows, count);
         }
         if (dictionary != null) {
-            long[] widened = numbers.select(rows, count);
-            var codes = new int[count];
-            for (int index = 0; index < count; index++) {
-                codes[index] = (int) widened[index];
-            }
-            return new Vector.Coded(dictionary.values(), codes);
+            return new Vector.Coded(dictionary.values(), numbers.selectCodes(rows, count));
         }
         return form == null ? Vectors.nulls(count) : selectLongs(rows, count);
     }
 
     private Vector selectLongs(int[] rows, int count) {
-        var longs = new Vector.Longs(form, numbers.select(rows, count), Vectors.selectNulls(nulls, rows, count));
+        var longs = new Vector.Longs(
+                form, numbers.select(rows, count), nulls == null ? null : nulls.selectFlags(rows, count));
         if (missingDecimals == null || missingDecimals.isAll(0)) {
             return longs;
         }
@@ -161,7 +171,7 @@ public final class NarrowColumn {
         }
         return bytesOfValues
                 + numbers.heapBytes()
-                + (nulls == null ? 0 : nulls.length)
+                + (nulls == null ? 0 : nulls.heapBytes())
                 + (missingDecimals == null ? 0 : missingDecimals.heapBytes());
     }
 }

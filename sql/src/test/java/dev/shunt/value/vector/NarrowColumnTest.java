@@ -29,6 +29,12 @@ class NarrowColumnTest {
                 column.add(asStored(values), values.length);
             }
             column.finish();
+            if (seed % 2 == 1) {
+                var other = new NarrowColumn(0);
+                other.add(asStored(random.longs(all.size()).boxed().toArray()), all.size());
+                other.finish();
+                NarrowColumn.interleave(seed % 4 == 1 ? List.of(other, column) : List.of(column, other));
+            }
             int[] rows = random.ints(100, 0, all.size()).toArray();
             Vector found = column.select(rows, rows.length);
             assertThat(IntStream.range(0, rows.length).mapToObj(found::get).toList())
