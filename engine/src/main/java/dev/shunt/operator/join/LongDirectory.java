@@ -24,7 +24,7 @@ final class LongDirectory {
     private final int shift;
     private final int tagShift;
 
-    /** The keys {@code k} for which {@code (k - least) >>> shift} is {@code b} lie from {@code starts[b]} up to the next start. */
+    /** The keys {@code k} for which {@code (k - least) >>> shift} is {@code b} lie from {@code starts[b]} up to the next start. One more bucket is empty. */
     private final int[] starts;
 
     private final byte[] tags;
@@ -39,7 +39,7 @@ final class LongDirectory {
         shift = shiftFor(greatest - least, size);
         tagShift = Math.max(0, shift - Byte.SIZE);
         sparse = tagShift > 0 ? sorted : null;
-        starts = new int[(int) ((greatest - least) >>> shift) + 2];
+        starts = new int[(int) ((greatest - least) >>> shift) + 3];
         tags = new byte[size + Long.BYTES];
         for (int row = 0; row < size; row++) {
             starts[(int) ((sorted[row] - least) >>> shift) + 1] = row + 1;
@@ -65,7 +65,10 @@ final class LongDirectory {
                 + (sparse == null ? 0L : (long) Long.BYTES * sparse.length);
     }
 
-    /** For each wanted key, the first row that has it, or -1. No loop's loads wait for one another, so their cache misses overlap. */
+    /**
+     * For each wanted key, the first row that has it, or -1. The loads that miss the processor's cache have short loops to themselves,
+     * so that many are under way at once.
+     */
     int[] find(Vector.Longs wanted, int count) {
         long[] values = wanted.values();
         var found = new int[count];
@@ -73,16 +76,29 @@ final class LongDirectory {
             findInOwnBuckets(wanted, found);
             return found;
         }
+        int nowhere = starts.length - 2;
+        for (int row = 0; row < count; row++) {
+            boolean within = values[row] >= least && values[row] <= greatest && !wanted.isNull(row);
+            found[row] = within ? (int) ((values[row] - least) >>> shift) : nowhere;
+        }
         var ends = new int[count];
         for (int row = 0; row < count; row++) {
-            if (values[row] >= least && values[row] <= greatest && !wanted.isNull(row)) {
-                int bucket = (int) ((values[row] - least) >>> shift);
-                found[row] = starts[bucket];
-                ends[row] = starts[bucket + 1];
-            }
+            ends[row] = starts[found[row] + 1];
         }
         for (int row = 0; row < count; row++) {
-            found[row] = firstWithTag(values[row], found[row], ends[row]);
+            found[row] = starts[found[row]];
+        }
+        var words = new long[count];
+        for (int row = 0; row < count; row++) {
+            words[row] = (long) LONG.get(tags, found[row]);
+        }
+        for (int row = 0; row < count; row++) {
+            int offset = placeOfTag(values[row], words[row]);
+            int place = found[row] + offset;
+            if (ends[row] - found[row] > Long.BYTES && offset == Long.BYTES && sparse == null) {
+                place = firstWithTag(values[row], place, ends[row]);
+            }
+            found[row] = place;
         }
         for (int row = 0; sparse != null && row < count; row++) {
             if (found[row] < ends[row] && sparse[found[row]] != values[row]) {
@@ -107,16 +123,19 @@ final class LongDirectory {
         }
     }
 
-    /** At least {@code until} if there is none. Among sparse keys it gives up after one word, as their bucket may have any length. */
+    /** The first byte of a word that is the key's tag, or 8. */
+    private int placeOfTag(long key, long word) {
+        long differences = word ^ LOW_BITS * ((key - least) >>> tagShift & 0xFF);
+        return Long.numberOfTrailingZeros((differences - LOW_BITS) & ~differences & HIGH_BITS) >>> 3;
+    }
+
+    /** At least {@code until} if there is none. It is not for sparse keys, whose bucket may have any length. */
     private int firstWithTag(long key, int from, int until) {
-        long pattern = LOW_BITS * ((key - least) >>> tagShift & 0xFF);
-        for (int at = from; ; at += Long.BYTES) {
-            long differences = (long) LONG.get(tags, at) ^ pattern;
-            int offset = Long.numberOfTrailingZeros((differences - LOW_BITS) & ~differences & HIGH_BITS) / Byte.SIZE;
-            if (at + Long.BYTES >= until || offset < Long.BYTES || sparse != null) {
-                return at + offset;
-            }
+        int at = from;
+        for (int offset = Long.BYTES; offset == Long.BYTES && at < until; at += offset) {
+            offset = placeOfTag(key, (long) LONG.get(tags, at));
         }
+        return at;
     }
 
     private int search(long key, int from, int until) {
