@@ -32,6 +32,11 @@ public record Sizes(int batchRows, int blockRows, int bufferRows, int mergedRuns
         }
     }
 
+    /** What counts as a batch's worth of rows, where that decides between two ways to read them. It is the same in scans. */
+    public int usualRows() {
+        return Math.min(batchRows, Vector.USUAL_ROWS);
+    }
+
     public Sizes ofScans() {
         return new Sizes(scanRows, blockRows, bufferRows, mergedRuns);
     }

@@ -36,7 +36,7 @@ final class DenseLookup implements KeyedCursor {
 
     /** Whichever costs less. Nothing is read before its first batch is asked for. */
     static KeyedCursor orProbes(Trace trace, Keys keys, int limit, BitSet columns, WorkContext work) {
-        if (keys.size() <= work.sizes().batchRows() / 4 + 1
+        if (keys.size() <= work.sizes().usualRows() / 4 + 1
                 || trace.runs().isEmpty()
                 || !(trace.runs().getFirst() instanceof PackedRun)
                 || !trace.shape()

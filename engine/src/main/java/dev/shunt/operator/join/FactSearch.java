@@ -57,7 +57,7 @@ final class FactSearch {
         this.shared = shared;
         facts = stores.apply(operator.plan.facts.store);
         untried = operator.plan.required.stream()
-                .filter(_ -> 2 * facts.storedRows() >= shared.sizes().batchRows())
+                .filter(_ -> 2 * facts.storedRows() >= shared.sizes().usualRows())
                 .filter(lookup -> lookup.isCopy() ? prefixWidthOfReferrers() > 0 : lookup.sharedWidth > 0)
                 .iterator();
     }
@@ -133,7 +133,7 @@ final class FactSearch {
 
         private long mostFound() {
             double progress = Math.min(1, rowsDone / Math.max(1, stored.storedRows()));
-            return Math.min(FEW_FACTS, context.sizes().batchRows())
+            return Math.min(FEW_FACTS, context.sizes().usualRows())
                     + (long) (facts.storedRows() * (progress / SCANNED_FOR_ONE_FOUND + 1.0 / SHARE_FOUND_EARLY));
         }
 

@@ -188,7 +188,7 @@ final class LookupPlan {
                     Batch passed = conjuncts.filter.apply(rows.havingRows(conjuncts.mustFind));
                     work.countSteps(before - passed.size());
                     if (selective == null
-                            && 2 * before > work.sizes().batchRows()
+                            && 2 * before > work.sizes().usualRows()
                             && SELECTIVE_SHARE * passed.size() <= before) {
                         selective = conjuncts;
                     }

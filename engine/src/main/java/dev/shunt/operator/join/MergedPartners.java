@@ -50,7 +50,7 @@ final class MergedPartners implements PartnerCursor {
     }
 
     static boolean suits(Keys keys, WorkContext work) {
-        return keys.size() > work.sizes().batchRows() / FEW_KEYS_SHARE + 1;
+        return keys.size() > work.sizes().usualRows() / FEW_KEYS_SHARE + 1;
     }
 
     PartnerCursor of(Keys wanted) {
@@ -100,7 +100,7 @@ final class MergedPartners implements PartnerCursor {
         if (reached < keys.size()) {
             passedKeys = storedKeys;
             rows = null;
-            if (skipped >= work.sizes().batchRows() / 4 && inVain) {
+            if (skipped >= work.sizes().usualRows() / 4 && inVain) {
                 seek();
             }
         }
