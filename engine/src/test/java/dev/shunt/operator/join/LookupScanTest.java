@@ -64,6 +64,27 @@ class LookupScanTest {
         assertThat(copy.keysProbed).isZero();
     }
 
+    @Test
+    void piecesThatRunAtOnceLoadACopyTogether() {
+        facts.insert(FACTS, id -> new Object[] {id, 80 * partnerOf(id)});
+        copy.insert(FACTS, id -> new Object[] {0L, 80 * id, id % 100, id});
+        rig.commit();
+        var lookup = new Source.Lookup(copy.side(2, 3), columns(1), Optional.of(referrers.store.id()));
+        var source = rig.compile(new Source.LookedUp(facts.side(0, 1), List.of(lookup), Expression.TRUE));
+
+        for (int round = 0; round < 20; round++) {
+            StoreRows rows = source.rows(rig::current, rig.work.child("copies", Long.MAX_VALUE));
+            List<WeightedBatch> batches = rows.split(PositionRange.ALL, 1, 7_000, rig.work).parallelStream()
+                    .flatMap(piece -> rig.scan(rows, piece).toList().stream())
+                    .toList();
+            assertThat(partnersIn(batches))
+                    .isEqualTo(LongStream.range(0, FACTS)
+                            .map(LookupScanTest::partnerOf)
+                            .toArray());
+        }
+        assertThat(copy.keysProbed).isZero();
+    }
+
     /** The rows of the copy whose third column is less than {@code percent} pass its side's filter, and a fact must find one. */
     private StoreRows withRequiredLookup(int percent, boolean marked) {
         facts.insert(FACTS, id -> new Object[] {id, 80 * partnerOf(id)});
