@@ -37,6 +37,11 @@ public record Sizes(int batchRows, int blockRows, int bufferRows, int mergedRuns
         return Math.min(batchRows, Vector.USUAL_ROWS);
     }
 
+    /** The most that one piece of a scan reads: as many of its batches as a buffer has of others. */
+    public long pieceRows() {
+        return (long) bufferRows * scanRows / batchRows;
+    }
+
     public Sizes ofScans() {
         return new Sizes(scanRows, blockRows, bufferRows, mergedRuns);
     }

@@ -7,6 +7,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.operator.BatchCursors;
 import dev.shunt.operator.SourceOperator;
 import dev.shunt.operator.StoreRows;
+import dev.shunt.operator.join.LookupOperator;
 import dev.shunt.trace.RunStore;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
@@ -17,10 +18,14 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** What one pass gives on one shard, for any range of its source's keys. Any threads may read it. */
-sealed interface PassRows {
+sealed interface PassRows permits PassRows.Whole, PassRows.Rescanned, PassRows.Touched, TouchedLookups {
+    /** Changes to lookups that fill less than this share of a buffer stay one piece. */
+    int FEW_CHANGES_SHARE = 4;
+
     /** A row that is looked up twice and sorted costs about as much as scanning so many twice. */
     int SCANNED_FOR_ONE_LOOKED_UP = 2;
 
@@ -76,8 +81,8 @@ sealed interface PassRows {
                 .flatMap(id -> snapshot.now().get(id).values().stream())
                 .mapToLong(Trace::storedRows)
                 .sum();
-        // The changes of a lookup cannot be cut by the keys of the rows that they touch.
-        boolean inOnePiece = scanned.source instanceof Source.LookedUp;
+        boolean looksUp = scanned.operator instanceof LookupOperator;
+        boolean inOnePiece = scanned.operator instanceof LookupOperator lookups && !lookups.canCutChanges();
         // Each fact that is touched costs a probe of every side.
         int sides = scanned.source instanceof Source.LookedUp lookups
                 ? lookups.sides().size()
@@ -89,13 +94,18 @@ sealed interface PassRows {
                     scanned.columns,
                     keyWidth);
         }
-        return new Touched(
+        boolean isCut = !looksUp
+                || (!inOnePiece
+                        && (resumes
+                                || unshared * FEW_CHANGES_SHARE > shared.sizes().bufferRows()));
+        var touched = new Touched(
                 scanned,
                 stores,
-                inOnePiece ? StoreRows.NONE : scanned.rows(snapshot.now(), shared),
+                isCut ? scanned.rows(snapshot.now(), shared) : StoreRows.NONE,
                 keyWidth,
                 snapshot.temporaryRuns(),
                 bufferBytes);
+        return looksUp && isCut ? new TouchedLookups(touched, shared) : touched;
     }
 
     private static int keyWidthOf(StoreId store, ScannedSource scanned) {
@@ -150,6 +160,14 @@ sealed interface PassRows {
                 // Only a join needs its changes in order. Those that come to nothing cancel in the shuffle's buffer.
                 return stores.get(id).changes(piece, scanned.columns, scratch);
             }
+            return withTransitions(piece, scratch, found -> scanned.operator.changes(found, work));
+        }
+
+        /** Finds each store's changes within a range, and then gives what is made of them. */
+        BatchCursor withTransitions(
+                PositionRange piece,
+                Scratch scratch,
+                Function<Function<StoreId, SourceOperator.Transition>, BatchCursor> derivation) {
             var transitions = new HashMap<StoreId, SourceOperator.Transition>();
             var steps = new ArrayList<Supplier<BatchCursor>>();
             stores.forEach((id, store) -> {
@@ -160,7 +178,7 @@ sealed interface PassRows {
                             store.find(piece, scanned.columnsOf(id), scratch, found -> transitions.put(id, found)));
                 }
             });
-            steps.add(() -> scanned.operator.changes(transitions::get, work));
+            steps.add(() -> derivation.apply(transitions::get));
             return BatchCursors.inTurn(steps);
         }
     }

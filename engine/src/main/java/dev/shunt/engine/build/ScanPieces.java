@@ -15,7 +15,7 @@ import java.util.concurrent.atomic.AtomicLong;
  * run at once. Safe from any thread.
  */
 final class ScanPieces {
-    /** A loan has at most this part of what is left, so that all who scan end at about the same time. */
+    /** A loan, or a piece of more than a buffer, has at most this part of what is left, so that all who scan end at about the same time. */
     private static final int LOANS_IN_THE_REST = 4;
 
     /**
@@ -86,7 +86,8 @@ final class ScanPieces {
             if (isDealt) {
                 return Optional.empty();
             }
-            deal = begin(pieces.isEmpty() ? List.of() : List.of(next(size, work)));
+            long most = Math.max(work.sizes().bufferRows(), rowsToLend / LOANS_IN_THE_REST);
+            deal = begin(pieces.isEmpty() ? List.of() : List.of(next(Math.min(size, most), work)));
         }
         return Optional.of(announced(deal));
     }

@@ -77,7 +77,7 @@ final class ScanPlan {
                 .mapToInt(each -> chains.get(each.backfill.id()))
                 .max()
                 .orElseThrow();
-        pieceSize = new PieceSize(program.sizes().bufferRows());
+        pieceSize = new PieceSize(program.sizes().pieceRows());
         if (isWhole()) {
             members.stream()
                     .flatMap(Member::inputs)

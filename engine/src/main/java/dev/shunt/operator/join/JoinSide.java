@@ -1,6 +1,8 @@
 package dev.shunt.operator.join;
 
 import dev.shunt.batch.Keys;
+import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
@@ -125,6 +127,20 @@ final class JoinSide {
         var key = new Vector[keyWidth];
         Arrays.setAll(key, part -> stored.columns()[picked[part]]);
         return new WeightedBatch(key, null, stored.size());
+    }
+
+    /** Those of some rows, which are in order and start with the key, that lie in a range whose bounds are keys. */
+    WeightedBatch within(PositionRange range, WeightedBatch rows) {
+        if (range.isAll() || rows.size() == 0) {
+            return rows;
+        }
+        int from = firstFrom(range.start(), rows);
+        int until = range.upperBound().map(end -> firstFrom(end, rows)).orElse(rows.size());
+        return from < until ? rows.slice(from, until) : WeightedBatch.EMPTY;
+    }
+
+    private int firstFrom(byte[] bound, WeightedBatch rows) {
+        return Positions.first(0, rows.size(), row -> Arrays.compareUnsigned(keyOrder.position(rows, row), bound) >= 0);
     }
 
     /** The distinct keys of some of its rows, which are in order. */

@@ -23,7 +23,7 @@ import java.util.function.Function;
  * <p>A retracted fact is completed from the stores as they were, and an inserted one from the stores as they are. A fact that has not
  * changed, but whose lookups may have, counts as both. {@link TouchedFacts} gives each of those once, however many changes lead to it.
  */
-final class LookupChanges implements Derivation, RowFinder {
+final class LookupChanges implements Derivation {
 
     private final LookupPlan plan;
     private final Function<StoreId, SourceOperator.Transition> stores;
@@ -31,7 +31,6 @@ final class LookupChanges implements Derivation, RowFinder {
     private final SideChanges facts;
     private final TouchedFacts touched;
     private final LoadedCopies copies;
-    private final StoredFinder unchanged;
     private final Map<LookupSide, SideChanges> changes = new HashMap<>();
 
     /** The keys for which each lookup may find another row than before. A lookup that has none is left out. */
@@ -45,7 +44,6 @@ final class LookupChanges implements Derivation, RowFinder {
         facts = new SideChanges(plan.facts, stores.apply(plan.facts.store), work);
         touched = new TouchedFacts(operator, stores, facts, changedKeys, work);
         copies = new LoadedCopies(LoadedCopies.shareOf(work));
-        unchanged = new StoredFinder(id -> stores.apply(id).before(), copies, false, work);
     }
 
     /** If no lookup has changed, the facts' changes need not be held. */
@@ -59,8 +57,9 @@ final class LookupChanges implements Derivation, RowFinder {
                 stages.then(its::load).then(() -> findChangedKeys(lookup, its));
             }
         }
-        return stages.then(
-                () -> changedKeys.isEmpty() ? BatchCursor.NONE : Sequence.inTurn(facts::load, touched::findPrefixes));
+        return stages.then(() ->
+                        changedKeys.isEmpty() ? BatchCursor.NONE : Sequence.inTurn(facts::load, touched::findPrefixes))
+                .thenRun(() -> copies.foresee(facts.rows.size() + touched.prefixCount()));
     }
 
     /**
@@ -94,34 +93,53 @@ final class LookupChanges implements Derivation, RowFinder {
         if (keys.size() > 0) {
             changes.put(lookup, its);
             changedKeys.put(lookup, keys);
-            if (lookup.isCopy()) {
-                unchanged.learnHome(keys);
-            }
         }
+    }
+
+    /** Makes now all that would otherwise be made when it is first needed. Any threads may then derive ranges. */
+    void prepareForRanges() {
+        if (!facts.isEmpty()) {
+            var _ = facts.keys();
+        }
+        changes.values().stream().filter(its -> !its.isEmpty()).forEach(SideChanges::keys);
+        touched.sortPrefixes();
     }
 
     @Override
     public BatchCursor derive() {
+        return derive(PositionRange.ALL, work);
+    }
+
+    /** Those of the facts in a range. */
+    BatchCursor derive(PositionRange range, WorkContext own) {
         var started = new Stages();
         if (changedKeys.isEmpty()) {
-            started.then(() -> SideCursor.of(plan.facts, facts.store.changes(), List.of(PositionRange.ALL), work)
+            started.then(() -> SideCursor.of(plan.facts, facts.store.changes(), List.of(range), own)
                     .flatMap(some -> start(SideChanges.withoutIdleUpdates(some.rows()))));
         } else {
-            copies.foresee(facts.rows.size() + touched.prefixCount());
-            started.then(() -> start(facts.rows)).then(() -> touched.flatMap(some -> start(asUpdates(some.rows()))));
+            started.then(() -> start(plan.facts.within(range, facts.rows)))
+                    .then(() -> touched.within(range, own).flatMap(some -> start(asUpdates(some.rows()))));
         }
-        var portions = new Portions(work);
-        return new Coalescing(started, work.sizes().batchRows()).flatMap(rows -> portions.map(rows, this::complete));
+        var unchanged = new StoredFinder(id -> stores.apply(id).before(), copies, false, own);
+        changedKeys.forEach((lookup, keys) -> {
+            if (lookup.isCopy()) {
+                unchanged.learnHome(keys);
+            }
+        });
+        RowFinder finder = (lookup, asked, bounded) -> find(lookup, asked, unchanged, bounded);
+        var portions = new Portions(own);
+        return new Coalescing(started, own.sizes().batchRows())
+                .flatMap(rows -> portions.map(rows, (some, bounded) -> complete(some, finder, bounded)));
     }
 
     private BatchCursor start(WeightedBatch rows) {
         return rows.size() == 0 ? BatchCursor.NONE : Stages.only(plan.start(rows, 0));
     }
 
-    private WeightedBatch complete(WeightedBatch started, WorkContext bounded) {
-        WeightedBatch rows = plan.complete(started, this, bounded);
+    private WeightedBatch complete(WeightedBatch started, RowFinder finder, WorkContext bounded) {
+        WeightedBatch rows = plan.complete(started, finder, bounded);
         WeightedBatch changed = SideChanges.withoutIdleUpdates(rows);
-        work.countSteps(rows.size() - changed.size());
+        bounded.countSteps(rows.size() - changed.size());
         return changed;
     }
 
@@ -140,8 +158,7 @@ final class LookupChanges implements Derivation, RowFinder {
         return new WeightedBatch(updates.columns(), weights, weights.length);
     }
 
-    @Override
-    public FoundRows find(LookupSide lookup, AskedKeys asked, WorkContext bounded) {
+    private FoundRows find(LookupSide lookup, AskedKeys asked, StoredFinder unchanged, WorkContext bounded) {
         SideChanges its = changes.get(lookup);
         if (its == null) {
             return unchanged.find(lookup, asked, bounded);

@@ -68,6 +68,12 @@ public final class LookupOperator implements SourceOperator {
         return Derivation.orRescan(this, all, work, held -> new LookupChanges(this, all, held));
     }
 
+    /** Whether a change leads to whole keys of the facts, and never to a prefix within which a range of them might end. */
+    public boolean canCutChanges() {
+        Store facts = stores.get(plan.facts.store);
+        return facts.partitionWidth() == facts.keyColumns().size();
+    }
+
     Store store(StoreId id) {
         return stores.get(id);
     }

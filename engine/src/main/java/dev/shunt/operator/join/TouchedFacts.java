@@ -38,6 +38,8 @@ final class TouchedFacts {
     private final Map<LookupSide, Keys> changedKeys;
     private final WorkContext work;
 
+    private PositionRange range = PositionRange.ALL;
+
     /** By their width. */
     private final Map<Integer, List<WeightedBatch>> prefixes = new TreeMap<>();
 
@@ -84,6 +86,29 @@ final class TouchedFacts {
                 .flatMap(List::stream)
                 .mapToLong(WeightedBatch::size)
                 .sum();
+    }
+
+    /** So that they can be cut by ranges. */
+    void sortPrefixes() {
+        prefixes.replaceAll((width, some) -> {
+            Keys keys = distinct(some);
+            return List.of(columns(keys.columns(), 0, width, keys.size()));
+        });
+    }
+
+    /** Only those in a range, for another cursor. Unless it is all, the prefixes must be whole keys, and sorted. */
+    TouchedFacts within(PositionRange keys, WorkContext own) {
+        var some = new TouchedFacts(operator, stores, facts, changedKeys, own);
+        some.range = keys;
+        some.marked.putAll(marked);
+        prefixes.forEach((width, all) -> some.prefixes.put(
+                width,
+                all.stream()
+                        .map(each -> facts.side.within(keys, each))
+                        .filter(each -> each.size() > 0)
+                        .toList()));
+        some.prefixes.values().removeIf(List::isEmpty);
+        return some;
     }
 
     /** What the cursors that are made from the batches of those facts give, once the prefixes have been found. */
@@ -175,7 +200,7 @@ final class TouchedFacts {
         BatchCursor all = new LookedUpRows(
                         operator.planForKeysOf(sought.keySet()),
                         id -> stores.apply(id).before())
-                .readWithKey(List.of(PositionRange.ALL), facts.side.keyWidth, work);
+                .readWithKey(List.of(range), facts.side.keyWidth, work);
         BatchCursor hits = () -> {
             WeightedBatch rows = all.next();
             return rows == null || rows.size() == 0 ? rows : keysOfThoseThatAsk(rows, sought);

@@ -126,6 +126,10 @@ final class JoinRig {
         return bounded(source.changes(id -> contents.get(id).transition, work));
     }
 
+    SourceOperator.Transition transition(StoreId id) {
+        return contents.get(id).transition;
+    }
+
     StoreRows rows(SourceOperator source) {
         return source.rows(this::current);
     }

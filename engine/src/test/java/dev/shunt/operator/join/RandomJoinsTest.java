@@ -151,7 +151,22 @@ class RandomJoinsTest {
                         .toList();
                 assertThat(Batches.sum(inPieces)).as("the pieces of %s", source).isEqualTo(expected);
             }
+            if (operator instanceof LookupOperator lookups && lookups.canCutChanges()) {
+                assertThat(Batches.sum(changesInPieces(lookups, rows)))
+                        .as("the changes of %s, in pieces", source)
+                        .isEqualTo(Batches.sum(latest));
+            }
             assertThat(rig.work.bytes()).as("memory that finished cursors hold").isZero();
+        }
+    }
+
+    private List<Weighted> changesInPieces(LookupOperator lookups, StoreRows rows) {
+        try (WorkContext shared = rig.work.child("a backfill's scan", Long.MAX_VALUE)) {
+            var changes = new SharedChanges(lookups, rig::transition, shared);
+            assertThat(JoinRig.count(changes.prepare())).isZero();
+            return rows.split(PositionRange.ALL, lookups.plan.facts.keyWidth, 3, rig.work).reversed().stream()
+                    .flatMap(range -> Batches.rows(changes.read(range, rig.work)).stream())
+                    .toList();
         }
     }
 
