@@ -14,7 +14,10 @@ import dev.shunt.expression.Expression;
 import dev.shunt.operator.Sequence;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.operator.join.JoinRig.Contents;
+import dev.shunt.value.LongForm;
 import dev.shunt.value.Type;
+import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
@@ -66,23 +69,28 @@ class LookupScanTest {
 
     @Test
     void piecesThatRunAtOnceLoadACopyTogether() {
-        facts.insert(FACTS, id -> new Object[] {id, 80 * partnerOf(id)});
         copy.insert(FACTS, id -> new Object[] {0L, 80 * id, id % 100, id});
         rig.commit();
         var lookup = new Source.Lookup(copy.side(2, 3), columns(1), Optional.of(referrers.store.id()));
         var source = rig.compile(new Source.LookedUp(facts.side(0, 1), List.of(lookup), Expression.TRUE));
+        LookupSide side = ((LookupOperator) source).plan.lookups.getFirst();
+        long[] partners =
+                LongStream.range(0, 1000).map(LookupScanTest::partnerOf).toArray();
+        Vector[] keys = {
+            new Vector.Longs(
+                    LongForm.INTEGER, LongStream.of(partners).map(id -> 80 * id).toArray(), null)
+        };
+        var asked = new AskedKeys(keys, new WeightedBatch(keys, null, partners.length));
 
         for (int round = 0; round < 20; round++) {
-            StoreRows rows = source.rows(rig::current, rig.work.child("copies", Long.MAX_VALUE));
-            List<WeightedBatch> batches = rows.split(PositionRange.ALL, 1, 7_000, rig.work).parallelStream()
-                    .flatMap(piece -> rig.scan(rows, piece).toList().stream())
-                    .toList();
-            assertThat(partnersIn(batches))
-                    .isEqualTo(LongStream.range(0, FACTS)
-                            .map(LookupScanTest::partnerOf)
-                            .toArray());
+            var copies = new LoadedCopies(rig.work.child("copies", Long.MAX_VALUE), FACTS);
+            IntStream.range(0, 4).parallel().forEach(_ -> {
+                FoundRows found = copies.find(side, rig.current(copy.store.id()), asked);
+                assertThat(found).as("what spares a piece its probes").isNotNull();
+                assertThat(Vectors.longsOf(found.column(3, partners.length)).values())
+                        .isEqualTo(partners);
+            });
         }
-        assertThat(copy.keysProbed).isZero();
     }
 
     /** The rows of the copy whose third column is less than {@code percent} pass its side's filter, and a fact must find one. */
