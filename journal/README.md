@@ -42,6 +42,8 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [State becomes visible more often than it becomes durable](write-amplification.md)
 
 ## The cluster
+- [Aborting an epoch](aborting-an-epoch.md)
+- [Live stores that are behind](behind.md)
 - [A migration catches up after a heavy write](catching-up-after-a-heavy-write.md)
 - [One pool of memory for all clients](one-memory-pool.md)
 - [Mending a function without building all views again](mending-a-function.md)

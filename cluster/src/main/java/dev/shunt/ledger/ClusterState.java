@@ -151,6 +151,11 @@ public record ClusterState(
         return new ClusterState(shape, users, placement, next, checkpoint, published, journal);
     }
 
+    /** The running generation goes on only if it is the one that has aborted an epoch, and waits for the step. */
+    ClusterState goingOnAfter(Optional<Step.Abort> abort) {
+        return abort.filter(own -> own.generation() == generation.number()).isPresent() ? this : withGenerationEnded();
+    }
+
     ClusterState journalled(Journal next) {
         return new ClusterState(shape, users, placement, generation, checkpoint, published, next);
     }

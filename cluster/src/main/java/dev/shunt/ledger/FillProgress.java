@@ -64,7 +64,7 @@ public record FillProgress(
         return migration == other.migration && undoing == other.undoing;
     }
 
-    FillProgress unfinished() {
+    public FillProgress unfinished() {
         return new FillProgress(
                 migration,
                 undoing,

@@ -14,6 +14,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
+import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.tables.RefitPlanning;
@@ -605,8 +606,8 @@ public final class Ledger implements LogApplier {
             case Step.BeginMigration step -> begin(step);
             case Step.Replan step -> moveTo(journal.replan(step).map(state.withGenerationEnded()::journalled));
             case Step.Requeue step -> requeue(step);
-            case Step.FallBehind(long migration) ->
-                moveTo(journal.fallBehind(migration).map(state.withGenerationEnded()::journalled));
+            case Step.FallBehind step ->
+                moveTo(journal.fallBehind(step.migration()).map(state.goingOnAfter(step.after())::journalled));
             case Step.FreeHold step -> moveTo(journal.freeHold(step).map(state::journalled));
             case Step.EndPromotion step -> moveTo(journal.endPromotion(step).map(state::journalled));
             case Step.RefillHold step -> {
@@ -619,11 +620,8 @@ public final class Ledger implements LogApplier {
             case Step.MendText step -> moveTo(journal.mend(step.text()).map(state::journalled));
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
-            case Step.SetAsideStores step -> {
-                setAside = setAside.with(step, state, interim.isEmpty());
-                yield moveTo(Optional.of(state.withGenerationEnded()
-                        .journalled(journal.withNumbersTaken(1 + setAside.newestImageCount()))));
-            }
+            case Step.SetAsideStores step -> setAside(step);
+            case Step.EndRound step -> end(step);
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
         };
     }
@@ -724,6 +722,39 @@ public final class Ledger implements LogApplier {
                         .isEmpty();
     }
 
+    /** Shards that are beyond the freeze, in the middle of a transaction, can come back to it only from a checkpoint. */
+    private Verdict setAside(Step.SetAsideStores step) {
+        SetAsides earlier = setAside;
+        setAside = setAside.with(step, state, interim.isEmpty());
+        Optional<Step.Abort> inTime = step.after().filter(abort -> !setAside.stopsBefore(abort.point(), earlier));
+        Journal journal = state.journal();
+        return moveTo(Optional.of(state.goingOnAfter(inTime)
+                .journalled(journal.withNumbersTaken(1 + setAside.numbersFrom(journal.firstFreeNumber())))));
+    }
+
+    public synchronized boolean canEndRound(int round) {
+        return endable(round).isPresent();
+    }
+
+    /** Stores that were behind when a large load began have no twins, so their views could not be read until it has ended. */
+    private Optional<Behind> endable(int round) {
+        return setAside.endable(round)
+                .filter(behind -> behind.round().until().isPresent()
+                        || twinned.all().stream()
+                                .allMatch(twins -> Collections.disjoint(
+                                        Downstream.of(
+                                                twins.tables(),
+                                                List.of(state.journal().live().dataflow())),
+                                        behind.round().stores())));
+    }
+
+    private Verdict end(Step.EndRound step) {
+        Optional<Behind> behind = endable(step.round());
+        Journal journal = state.journal();
+        behind.ifPresent(ended -> setAside = setAside.afterTheRoundOf(ended, journal.firstFreeNumber()));
+        return moveTo(behind.map(_ -> state.journalled(journal.withNumbersTaken(1))));
+    }
+
     private Verdict requeue(Step.Requeue step) {
         Journal journal = state.journal();
         ClusterState ended = state.withGenerationEnded();
@@ -822,6 +853,7 @@ public final class Ledger implements LogApplier {
                         < state.journal().running().size()) {
             setAside = setAside.after(before, next.get().journal());
         }
+        setAside = setAside.outlasting(state.journal(), next.get().journal());
         state = next.get();
         interim = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));

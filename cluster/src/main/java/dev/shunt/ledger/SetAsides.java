@@ -18,12 +18,19 @@ import dev.shunt.planner.wiring.Stores;
 import dev.shunt.value.Lists;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -32,7 +39,7 @@ import java.util.stream.Stream;
  *
  * <p>A group with a freeze is computed up to its point, in a replay too. From there on its stores have no inputs, and
  * the fresh stores that its views read are forked for them. A group without one is not computed or kept at all. A group
- * ends when a migration has replaced or dropped all its stores.
+ * ends when a migration has replaced or dropped all its stores. One that is {@link Behind} ends when it has caught up, too.
  */
 public record SetAsides(List<SetAside> all) {
     static final SetAsides NONE = new SetAsides(List.of());
@@ -69,24 +76,31 @@ public record SetAsides(List<SetAside> all) {
         }
         Set<StoreId> stopped =
                 all.stream().flatMap(group -> group.stores().stream()).collect(Collectors.toSet());
+        var behind = new HashMap<StoreId, Behind>();
+        Behind.among(all).forEach(group -> group.round().stores().forEach(store -> behind.put(store, group)));
         var stores = new LinkedHashMap<StoreId, Store>();
         Map<StoreId, Store> live = journal.live().dataflow().storesById();
         for (Store store : planned.stores()) {
-            if (!stopped.contains(store.id())) {
+            if (behind.containsKey(store.id())) {
+                stores.put(store.id(), behind.get(store.id()).catchingUp((Store.Derived) store));
+            } else if (!stopped.contains(store.id())) {
                 stores.put(store.id(), store);
             } else if (live.get(store.id()) instanceof Store.Output) {
                 // Nothing could compute again what its subscribers were sent.
                 stores.put(store.id(), store.shapeFor(store.id()));
             }
         }
+        BiConsumer<StoreId, StoreId> addImage =
+                (origin, image) -> stores.put(image, Stores.imageOf(live.get(origin), image));
         for (SetAside group : all) {
             group.freeze().ifPresent(freeze -> {
                 group.stores().stream()
-                        .filter(live::containsKey)
+                        .filter(id -> live.containsKey(id) && !behind.containsKey(id) && !group.isBehind())
                         .forEach(id -> stores.put(id, live.get(id).shapeFor(id)));
-                freeze.images().forEach((origin, image) -> stores.put(image, Stores.imageOf(live.get(origin), image)));
+                freeze.images().forEach(addImage);
             });
         }
+        Behind.among(all).forEach(group -> group.imagesAtItsEnd().forEach(addImage));
         return new Dataflow(List.copyOf(stores.values()));
     }
 
@@ -110,7 +124,7 @@ public record SetAsides(List<SetAside> all) {
      * and none waits for a group that somebody's migration is about to replace.
      */
     public List<SetAside> nextToBuild(Journal journal) {
-        List<SetAside> read = withViewsIn(journal.live());
+        List<SetAside> read = lacking().withViewsIn(journal.live());
         List<SetAside> catchingUp = read.stream().filter(SetAside::isCatchingUp).toList();
         return catchingUp.stream()
                 .filter(group -> !isAboutToBeReplaced(group, journal))
@@ -118,6 +132,11 @@ public record SetAsides(List<SetAside> all) {
                 .or(() -> catchingUp.stream().findFirst())
                 .map(List::of)
                 .orElse(read);
+    }
+
+    /** The groups that lack their rows, and so need a migration. */
+    public SetAsides lacking() {
+        return new SetAsides(all.stream().filter(group -> !group.isBehind()).toList());
     }
 
     /** Whether somebody's migration changes one of its views, and so will build or drop them, with nothing to wait for. */
@@ -168,16 +187,24 @@ public record SetAsides(List<SetAside> all) {
     /** Whether no epoch after that checkpoint computes the store. A replay up to a freeze still does. */
     public boolean spare(StoreId store, Checkpoint checkpoint) {
         return inForceAfter(checkpoint.point()).all.stream()
-                .anyMatch(group -> group.stores().contains(store));
+                .anyMatch(group -> group.stores().contains(store) && !group.isBehind());
+    }
+
+    public boolean isBehind(StoreId store) {
+        return Behind.among(all).anyMatch(group -> group.round().stores().contains(store));
     }
 
     /** The next point at which an epoch must end. */
     Optional<CommitPoint> freezeAfter(CommitPoint point) {
         return all.stream()
-                .flatMap(group -> group.freeze().stream())
+                .flatMap(SetAsides::freezesOf)
                 .map(Freeze::point)
                 .filter(at -> !point.covers(at))
-                .findFirst();
+                .min(Comparator.naturalOrder());
+    }
+
+    private static Stream<Freeze> freezesOf(SetAside group) {
+        return Stream.concat(group.freeze().stream(), group.round().flatMap(SetAside.Round::until).stream());
     }
 
     /** Those that apply to the writes after the point. */
@@ -186,14 +213,122 @@ public record SetAsides(List<SetAside> all) {
                 .filter(group -> group.freeze()
                         .map(freeze -> point.covers(freeze.point()))
                         .orElse(true))
+                .map(group -> group.in(group.round()
+                        .map(round -> round.endingAt(round.until().filter(end -> point.covers(end.point()))))))
                 .toList());
+    }
+
+    /**
+     * After a heavy write, stores fall behind if they can. If they were behind already, their round ends before that write. If even that
+     * has failed, they give up their rows, though not the images.
+     */
+    SetAsides with(Step.SetAsideStores step, ClusterState state, boolean frontierIsLatest) {
+        List<SetAside> hit = all.stream()
+                .filter(group -> !Collections.disjoint(group.stores(), step.stores()))
+                .toList();
+        boolean mayRun = hit.stream()
+                .allMatch(group ->
+                        group.round().filter(round -> round.until().isEmpty()).isPresent());
+        if (step.keepsRows().isPresent() && mayRun && canFreeze(state, frontierIsLatest)) {
+            return leavingBehind(step, state);
+        }
+        boolean hitsOnlyBehind = step.stores().stream().allMatch(this::isBehind);
+        if (hitsOnlyBehind && !hit.isEmpty() && step.cause() == SetAside.Cause.HEAVY_WRITE) {
+            return withoutRowsOf(group -> hit.contains(group.group()));
+        }
+        return adding(step, state, frontierIsLatest).withoutRowsOf(_ -> false);
+    }
+
+    /** The shards can go back to the published point unless a checkpoint has passed it, in a long transaction, or reads have. */
+    private static boolean canFreeze(ClusterState state, boolean frontierIsLatest) {
+        return frontierIsLatest
+                && state.journal().freeze().isEmpty()
+                && state.published().point().covers(state.checkpoint().point());
+    }
+
+    private SetAsides leavingBehind(Step.SetAsideStores step, ClusterState state) {
+        Journal journal = state.journal();
+        Set<StoreId> taken =
+                all.stream().flatMap(group -> group.stores().stream()).collect(Collectors.toSet());
+        Set<StoreId> fresh = Downstream.of(
+                step.stores().stream().filter(store -> !taken.contains(store)).toList(), journal.possibleDataflows());
+        var numbers = new AtomicInteger(journal.firstFreeNumber());
+        var groups = new ArrayList<SetAside>();
+        for (SetAside group : all) {
+            groups.add(group.in(group.round()
+                    .map(round -> round.until().isEmpty()
+                                    && round.stores().stream()
+                                            .anyMatch(store -> fresh.contains(store)
+                                                    || step.stores().contains(store))
+                            ? round.endingAt(Optional.of(freeze(group, Optional.of(round.stores()), state, numbers)
+                                    .dueAt(step.atMillis())))
+                            : round)));
+        }
+        if (!fresh.isEmpty()) {
+            var added =
+                    new SetAside(List.copyOf(fresh), step.cause(), step.reason(), step.atMillis(), Optional.empty());
+            Set<StoreId> inForce = journal.dataflow().storesById().keySet();
+            Optional<List<StoreId>> own = Optional.of(fresh.stream()
+                            .filter(store -> inForce.contains(store) && !taken.contains(store))
+                            .toList())
+                    .filter(stores -> !stores.isEmpty() && Behind.areAsLive(stores, journal));
+            groups.add(added.with(Optional.of(freeze(added, own, state, numbers)))
+                    .in(own.map(stores -> new SetAside.Round(numbers.getAndIncrement(), stores, Optional.empty()))));
+        }
+        return new SetAsides(groups).withoutRowsOf(_ -> false);
+    }
+
+    /** These are to be built again, and so are all that cannot catch up without some store that is. */
+    private SetAsides withoutRowsOf(Predicate<Behind> givesUp) {
+        return Behind.among(all)
+                .filter(behind -> givesUp.test(behind) || dependsOnLostRows(behind))
+                .findFirst()
+                .map(behind -> replacing(
+                                behind.group(), Optional.of(behind.group().in(Optional.empty())))
+                        .withoutRowsOf(givesUp))
+                .orElse(this);
+    }
+
+    private boolean dependsOnLostRows(Behind behind) {
+        return all.stream().anyMatch(other -> !other.isBehind() && behind.needsAnyOf(other));
+    }
+
+    private SetAsides replacing(SetAside group, Optional<SetAside> next) {
+        return new SetAsides(all.stream()
+                .flatMap(each -> each.equals(group) ? next.stream() : Stream.of(each))
+                .toList());
+    }
+
+    /** Empty unless the round is under way, and no source of its stores is behind too. The next could not draw level with that. */
+    Optional<Behind> endable(int round) {
+        return Behind.among(all)
+                .filter(behind -> behind.round().number() == round)
+                .filter(behind -> all.stream()
+                        .allMatch(other -> other.equals(behind.group())
+                                || Collections.disjoint(
+                                        other.stores(), behind.round().stores())))
+                .findFirst();
+    }
+
+    SetAsides afterTheRoundOf(Behind behind, int nextNumber) {
+        return replacing(behind.group(), behind.afterItsRound(nextNumber));
+    }
+
+    /** After a step that may have changed the dataflow in force. */
+    SetAsides outlasting(Journal before, Journal after) {
+        if (all.stream().noneMatch(SetAside::isBehind)) {
+            return this;
+        }
+        Dataflow old = before.dataflow();
+        Dataflow now = after.dataflow();
+        return old.equals(now) ? this : withoutRowsOf(behind -> !behind.outlasts(old, now));
     }
 
     /**
      * Adds a group, whose images take numbers from the journal's first free one on. If its stores were set aside before,
      * then even the replay up to their freeze has failed, or their rebuild was refused, so it replaces that group.
      */
-    SetAsides with(Step.SetAsideStores step, ClusterState state, boolean frontierIsLatest) {
+    private SetAsides adding(Step.SetAsideStores step, ClusterState state, boolean frontierIsLatest) {
         Journal journal = state.journal();
         var roots = new LinkedHashSet<>(step.stores());
         // An epoch from before a swap may blame the index that has become a table since. No table can be computed
@@ -217,16 +352,13 @@ public record SetAsides(List<SetAside> all) {
                 step.reason(),
                 step.atMillis(),
                 Optional.empty());
-        // The shards can go back to the published point unless a checkpoint has passed it, in a long transaction, or
-        // reads have.
         boolean freezes = added.isCatchingUp()
                 && step.cause() != SetAside.Cause.OTHER_SEMANTICS
-                && frontierIsLatest
                 && kept.size() == all.size()
-                && journal.freeze().isEmpty()
-                && state.published().point().covers(state.checkpoint().point());
+                && canFreeze(state, frontierIsLatest);
         if (freezes) {
-            added = added.with(Optional.of(freeze(added, state)));
+            added = added.with(
+                    Optional.of(freeze(added, Optional.empty(), state, new AtomicInteger(journal.firstFreeNumber()))));
         } else {
             // A replay could not bring these to their freeze without the stores that have just been given up.
             SetAside lost = added;
@@ -247,7 +379,7 @@ public record SetAsides(List<SetAside> all) {
      * stand, unless they need a store of another group.
      */
     SetAsides withStopped(Step.SetAsideStores step, ClusterState state, Optional<Freeze> ofRebuild) {
-        var groups = new ArrayList<>(with(step, state, false).all);
+        var groups = new ArrayList<>(adding(step, state, false).all);
         if (ofRebuild.isPresent() && groups.size() > all.size()) {
             Freeze freeze = ofRebuild.get();
             SetAside added = groups.removeLast();
@@ -266,12 +398,28 @@ public record SetAsides(List<SetAside> all) {
             images.keySet().removeAll(lost);
             groups.add(added.with(Optional.of(new Freeze(freeze.point(), views, images, freeze.dueAtMillis()))));
         }
-        return new SetAsides(List.copyOf(groups));
+        return new SetAsides(List.copyOf(groups)).withoutRowsOf(_ -> false);
     }
 
-    /** How many numbers the newest group has taken for its images. */
-    int newestImageCount() {
-        return all.getLast().freeze().map(freeze -> freeze.images().size()).orElse(0);
+    /** How many numbers the groups have taken from this one on, for images and rounds. */
+    int numbersFrom(int first) {
+        return (int) Stream.concat(
+                        all.stream()
+                                .flatMap(SetAsides::freezesOf)
+                                .flatMap(freeze -> freeze.images().values().stream())
+                                .map(StoreId::number),
+                        Behind.among(all).map(behind -> behind.round().number()))
+                .filter(number -> number >= first)
+                .count();
+    }
+
+    /** Whether shards that have come to this point have passed one at which they must stop, and have not been told to. */
+    boolean stopsBefore(CommitPoint point, SetAsides earlier) {
+        return all.stream()
+                .flatMap(SetAsides::freezesOf)
+                .filter(freeze ->
+                        earlier.all.stream().flatMap(SetAsides::freezesOf).noneMatch(freeze::equals))
+                .anyMatch(freeze -> !freeze.point().covers(point));
     }
 
     /** After a swap, a release or a rollback. A view stays readable at its freeze only if it is read just as it was before. */
@@ -284,10 +432,13 @@ public record SetAsides(List<SetAside> all) {
                 .map(Store::id)
                 .collect(Collectors.toSet());
         Set<StoreId> live = journal.live().dataflow().storesById().keySet();
+        UnaryOperator<Freeze> carry = freeze -> carriedOver(freeze, before, journal.live());
         return new SetAsides(all.stream()
                 .filter(group -> group.stores().stream()
                         .anyMatch(journal.inTransition().isEmpty() ? live::contains : existing::contains))
-                .map(group -> group.with(group.freeze().map(freeze -> carriedOver(freeze, before, journal.live()))))
+                .map(group -> group.with(group.freeze().map(carry))
+                        .in(group.round()
+                                .map(round -> round.endingAt(round.until().map(carry)))))
                 .toList());
     }
 
@@ -313,25 +464,36 @@ public record SetAsides(List<SetAside> all) {
         return new Freeze(freeze.point(), views, images, freeze.dueAtMillis());
     }
 
-    private Freeze freeze(SetAside added, ClusterState state) {
+    /**
+     * At the published point, of those views that no other group has stopped before.
+     *
+     * @param catchingUp the stores that are to move on, and so need images of themselves and of their sources
+     */
+    private Freeze freeze(
+            SetAside group, Optional<List<StoreId>> catchingUp, ClusterState state, AtomicInteger numbers) {
         GraphVersion live = state.journal().live();
+        List<SetAside> others =
+                all.stream().filter(other -> !other.equals(group)).toList();
         var views = new ArrayList<String>();
         var images = new LinkedHashMap<StoreId, StoreId>();
-        for (String name : Downstream.views(added.stores(), live.catalog())) {
+        Consumer<StoreId> addImage =
+                store -> images.computeIfAbsent(store, _ -> new StoreId(numbers.getAndIncrement()));
+        for (String name : Downstream.views(group.stores(), live.catalog())) {
             Catalog.Readable view = live.catalog().relations().get(name);
-            if (all.stream().noneMatch(earlier -> earlier.affects(view))) {
+            if (others.stream().noneMatch(other -> other.affects(view))) {
                 views.add(name);
                 Stream<StoreId> clock = live.catalog()
                         .clockStoresOf(view)
-                        .filter(store -> all.stream()
-                                .noneMatch(earlier -> earlier.stores().contains(store)));
+                        .filter(store -> others.stream()
+                                .noneMatch(other -> other.stores().contains(store)));
                 Stream.concat(view.stores(), clock)
-                        .filter(store -> !added.stores().contains(store))
-                        .forEach(store -> images.putIfAbsent(
-                                store, new StoreId(state.journal().firstFreeNumber() + images.size())));
+                        .filter(store ->
+                                catchingUp.isPresent() || !group.stores().contains(store))
+                        .forEach(addImage);
             }
         }
-        return new Freeze(state.published().point(), List.copyOf(views), images, added.sinceMillis());
+        catchingUp.ifPresent(stores -> Behind.sourcesOf(stores, live.dataflow()).forEach(addImage));
+        return new Freeze(state.published().point(), List.copyOf(views), images, group.sinceMillis());
     }
 
     private static List<StoreId> storesOf(SetAside group) {

@@ -2,6 +2,7 @@ package dev.shunt.ledger;
 
 import dev.shunt.change.Phase;
 import dev.shunt.change.Timeline;
+import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.SourceOffset;
 import dev.shunt.dataflow.Semantics;
@@ -157,12 +158,15 @@ public sealed interface Step {
         }
     }
 
+    /** Says where a generation's shards stand, after an epoch whose writes they have taken back. */
+    record Abort(long generation, CommitPoint point) {}
+
     /**
-     * Lets a migration's hidden state miss writes, and ends the generation. It keeps what it has built, but cannot be swapped in or
+     * Lets a migration's hidden state miss writes, and ends the generation unless that has aborted the epoch. It keeps what it has built, but cannot be swapped in or
      * read until a later checkpoint has it finished.
      */
     @Since(5)
-    record FallBehind(long migration) implements Step {}
+    record FallBehind(long migration, @Since(6) Optional<Abort> after) implements Step {}
 
     /** Frees the hidden state of a hold, which stays held. It cannot be read or swapped in until it has been built again. */
     @Since(5)
@@ -212,8 +216,39 @@ public sealed interface Step {
     /** Frees the state that this version, if it is still live, retains of the one before. */
     record Release(long version) implements Step {}
 
-    /** Stops keeping these stores and all below them fresh, from the published point on, and ends the generation. */
-    record SetAsideStores(List<StoreId> stores, SetAside.Cause cause, String reason, long atMillis) implements Step {}
+    /**
+     * Stops keeping these stores and all below them fresh, from the published point on. It ends the generation, unless that can stop them there.
+     *
+     * @param keepsRows present if their rows are sound, so that they need only catch up
+     */
+    record SetAsideStores(
+            List<StoreId> stores,
+            SetAside.Cause cause,
+            String reason,
+            long atMillis,
+            @Since(6) Optional<Abort> after,
+            @Since(SetAside.Round.LEVEL) Optional<Boolean> keepsRows)
+            implements Step {
+        public SetAsideStores(List<StoreId> stores, SetAside.Cause cause, String reason, long atMillis) {
+            this(stores, cause, reason, atMillis, Optional.empty(), Optional.empty());
+        }
+
+        public SetAsideStores of(List<StoreId> others) {
+            return new SetAsideStores(others, cause, reason, atMillis, after, keepsRows);
+        }
+
+        public SetAsideStores after(Optional<Abort> abort) {
+            return new SetAsideStores(stores, cause, reason, atMillis, abort, keepsRows);
+        }
+
+        public SetAsideStores keepingRows() {
+            return new SetAsideStores(stores, cause, reason, atMillis, after, Optional.of(true));
+        }
+    }
+
+    /** Says that a recorded checkpoint has all backfills of a round attached. Its stores are fresh again, or begin the next from its end. */
+    @Since(SetAside.Round.LEVEL)
+    record EndRound(int round) implements Step {}
 
     /** Notes orders of a deposed coordinator that workers refused. */
     record CountRefusals(int count) implements Step {}

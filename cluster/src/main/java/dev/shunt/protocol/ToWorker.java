@@ -222,7 +222,10 @@ public interface ToWorker {
             Optional<Long> loadKeptFromTwins,
             Optional<Stamp> stamp) {}
 
-    /** {@code rowsWritten} has the entries that the epoch wrote to each store, where it wrote any. */
+    /**
+     * @param rowsWritten the entries that the epoch wrote to each store, where it wrote any
+     * @param aborted present if all nodes have taken its writes back. Only those on which it failed have a {@code failure}
+     */
     record EpochReport(
             EpochOutcome outcome,
             BuildStatus builds,
@@ -230,7 +233,8 @@ public interface ToWorker {
             Map<StoreId, Long> rowsWritten,
             Optional<EpochFailure> failure,
             @Since(6) Optional<Map<BackfillId, Efforts.Effort>> efforts,
-            @Since(EpochWork.LEVEL) Optional<EpochWork> work) {
+            @Since(EpochWork.LEVEL) Optional<EpochWork> work,
+            @Since(WorkLimit.ABORT_LEVEL) Optional<Boolean> aborted) {
         /** Nothing else in it means anything. */
         public static EpochReport of(EpochFailure failure) {
             return new EpochReport(
@@ -239,6 +243,7 @@ public interface ToWorker {
                     0,
                     Map.of(),
                     Optional.of(failure),
+                    Optional.empty(),
                     Optional.empty(),
                     Optional.empty());
         }

@@ -28,12 +28,7 @@ final class EpochFailures {
 
     static CompletableFuture<ToWorker.EpochReport> report(EpochId epoch, Throwable failure) {
         return switch (Futures.cause(failure)) {
-            case StoreFailure overrun
-            when overrun.getCause() == null ->
-                CompletableFuture.completedFuture(ToWorker.EpochReport.of(
-                        new EpochFailure.Overrun(overrun.stores(), overrun.whyIndivisible(), overrun.isInBackfill())));
-
-            case StoreFailure bug -> internalError(epoch, bug.stores(), bug.getCause());
+            case StoreFailure own -> reported(of(epoch, own));
             case SqlException _,
                     StorageException _,
                     WorkFailure.DamagedFile _,
@@ -43,12 +38,21 @@ final class EpochFailures {
                     CancellationException _,
                     IOException _,
                     UncheckedIOException _ -> CompletableFuture.failedFuture(failure);
-            case Throwable bug -> internalError(epoch, List.of(), bug);
+            case Throwable bug -> reported(internalError(epoch, List.of(), bug));
         };
     }
 
-    private static CompletableFuture<ToWorker.EpochReport> internalError(
-            EpochId epoch, List<StoreId> stores, Throwable bug) {
+    private static CompletableFuture<ToWorker.EpochReport> reported(EpochFailure failure) {
+        return CompletableFuture.completedFuture(ToWorker.EpochReport.of(failure));
+    }
+
+    static EpochFailure of(EpochId epoch, StoreFailure failure) {
+        return failure.getCause() == null
+                ? new EpochFailure.Overrun(failure.stores(), failure.whyIndivisible(), failure.isInBackfill())
+                : internalError(epoch, failure.stores(), failure.getCause());
+    }
+
+    private static EpochFailure internalError(EpochId epoch, List<StoreId> stores, Throwable bug) {
         LOG.error(
                 "internal error in {}, in the stores {}; the coordinator's log names their views",
                 epoch,
@@ -56,7 +60,6 @@ final class EpochFailures {
                 bug);
         String error = bug.toString();
         String brief = error.substring(0, Math.min(error.length(), MOST_ERROR_CHARACTERS));
-        return CompletableFuture.completedFuture(
-                ToWorker.EpochReport.of(new EpochFailure.Thrown(stores, SetAside.Cause.of(bug), brief)));
+        return new EpochFailure.Thrown(stores, SetAside.Cause.of(bug), brief);
     }
 }

@@ -4,6 +4,7 @@ import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
+import dev.shunt.engine.EpochAborted;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.LoanMessage;
@@ -42,6 +43,7 @@ import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.IntSupplier;
@@ -213,7 +215,8 @@ final class GenerationRun {
                 gather(order)
                         .thenCombineAsync(next, (blocks, edited) -> unpack(order, edited, blocks), compute)
                         .thenComposeAsync(input -> compute(order, input), threads.loop())
-                        .thenComposeAsync(outcome -> seal(order, outcome), threads.loop()),
+                        .handle(Computed::of)
+                        .thenComposeAsync(computed -> seal(order, computed), threads.loop()),
                 result);
         return result.exceptionallyCompose(failure -> EpochFailures.report(order.epoch(), failure));
     }
@@ -341,10 +344,22 @@ final class GenerationRun {
         return engine.run(order.epoch().number(), dataflow, input.changes, order.builds(), order.limit());
     }
 
-    private CompletableFuture<EpochReport> seal(ToWorker.RunEpoch order, EpochOutcome outcome) {
+    private record Computed(EpochOutcome outcome, Optional<EpochAborted> aborted) {
+        static Computed of(EpochOutcome outcome, Throwable failure) {
+            if (failure == null) {
+                return new Computed(outcome, Optional.empty());
+            } else if (Futures.cause(failure) instanceof EpochAborted aborted) {
+                return new Computed(aborted.outcome(), Optional.of(aborted));
+            }
+            throw new CompletionException(Futures.cause(failure));
+        }
+    }
+
+    private CompletableFuture<EpochReport> seal(ToWorker.RunEpoch order, Computed computed) {
         EpochId epoch = order.epoch();
         checkNotEnded();
-        if (!order.endsTransaction()) {
+        boolean aborted = computed.aborted.isPresent();
+        if (!order.endsTransaction() && !aborted) {
             engine.continueTransaction();
         }
         Map<StoreId, Long> written = meter.sinceLastEpoch(dataflow, engine);
@@ -359,7 +374,8 @@ final class GenerationRun {
                 .toArray(CompletableFuture[]::new));
         touchingStates = sealing;
         return sealing.whenCompleteAsync(
-                        (_, _) -> epochs.add(epoch, new EpochState(snapshots, stores), order.endsTransaction()),
+                        (_, _) -> epochs.add(
+                                epoch, new EpochState(snapshots, stores), order.endsTransaction() && !aborted),
                         threads.loop())
                 .thenApplyAsync(
                         _ -> {
@@ -367,14 +383,17 @@ final class GenerationRun {
                             threads.meter().reset();
                             sealed = epoch;
                             return new EpochReport(
-                                    outcome,
+                                    computed.outcome,
                                     engine.poll(0),
                                     replicas.pressure().unsaved(),
                                     written,
-                                    Optional.empty(),
+                                    computed.aborted
+                                            .flatMap(EpochAborted::failure)
+                                            .map(own -> EpochFailures.of(epoch, own)),
                                     Optional.of(engine.takeEfforts())
                                             .filter(some -> !some.isEmpty() && featureLevel.getAsInt() >= 6),
-                                    work);
+                                    work,
+                                    computed.aborted.map(_ -> true));
                         },
                         threads.loop());
     }

@@ -47,12 +47,14 @@ class AllowanceTest {
     @Test
     void itIsNotTriedAgainInParts() {
         long generation = cluster.state().generation().number();
+        var aborts = new Aborts(world);
 
         failAfter(ofSeconds(8), "by_customer");
         writeOrders();
         awaitSetAside(1);
 
-        assertThat(cluster.state().generation().number()).isEqualTo(generation + 1);
+        assertThat(cluster.state().generation().number()).isEqualTo(generation);
+        assertThat(aborts.count()).isOne();
         assertThat(setAside()).doesNotContain(storeOf("spread"));
     }
 

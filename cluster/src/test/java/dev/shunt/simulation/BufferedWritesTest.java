@@ -10,6 +10,7 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.program.BackfillId;
+import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
@@ -59,17 +60,13 @@ class BufferedWritesTest implements Observer {
         start(Definition.PLAIN);
         MigrationReport begun = begin(Change.GREEN.target());
 
-        for (int write = 1; write <= 2; write++) {
-            writeDuringTheBackfill(this::isBuilt);
-            awaitTheEndOfTheTry();
-            assertThat(count(Step.FallBehind.class)).isEqualTo(write);
-        }
-        writeDuringTheBackfill(store -> !journal().running().isEmpty() && isBuilt(store));
-        world.runUntil(
-                "the end of the try", LONG_ENOUGH, () -> journal().running().isEmpty());
+        writeDuringTheBackfill(this::isBuilt);
+        awaitTheEndOfTheTry();
+        assertThat(count(Step.FallBehind.class)).isOne();
+        // The scan goes on and takes no writes, so the second failure comes only during its catch-up.
+        assertOutlastsWrites(begun, this::isBuilt);
 
         assertThat(steps).filteredOn(Step.FallBehind.class::isInstance).hasSize(2);
-        assertIsDone(begun);
     }
 
     /** The successor resumes a backfill whose start it has not seen. */
@@ -103,10 +100,9 @@ class BufferedWritesTest implements Observer {
                 .get("by_customer")
                 .stores()
                 .toList();
-        overwhelmedInEveryTry = live::contains;
-        write();
+        cluster.log.replay(new Entry(
+                cluster.log.term(), new Step.SetAsideStores(live, SetAside.Cause.HEAVY_WRITE, "of a write", 0)));
         world.runUntil("the view set aside", Calm.PATIENCE, () -> !setAside().isEmpty());
-        overwhelmedInEveryTry = _ -> false;
 
         writeDuringTheBackfill(this::isBuilt);
         awaitTheEndOfTheTry();
@@ -132,21 +128,22 @@ class BufferedWritesTest implements Observer {
         assertOutlastsWrites(begun, store -> isBuilt(store) && !isPatched(store));
     }
 
-    /** Shorter epochs would pass, but only because the replay begins before the backfill did. */
     @Test
     void noEpochIsSplitForABuild() {
         start(Definition.PLAIN);
         MigrationReport begun = begin(Change.GREEN.target());
         long generations = count(Step.StartGeneration.class);
+        var aborts = new Aborts(world);
         cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch && count(Step.FallBehind.class) == 0
                 ? Duration.ofMillis(300)
                 : Duration.ZERO);
 
         assertOutlastsWrites(begun, this::isBuilt);
 
+        assertThat(aborts.count()).isEqualTo(count(Step.FallBehind.class));
         assertThat(count(Step.StartGeneration.class) - generations)
                 .as("replays")
-                .isEqualTo(count(Step.FallBehind.class));
+                .isZero();
     }
 
     @Test

@@ -25,6 +25,7 @@ final class HeavyWrites implements Observer {
         world = cluster.world;
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
         world.watch(this);
+        new Aborts(world);
         world.after(world.upTo(LONGEST_GAP), this::chooseStore);
     }
 

@@ -191,7 +191,7 @@ class OverrunTest {
         int heavy = storeOf("by_customer");
 
         overwhelm(space -> space == heavy);
-        failBackfills(this::isBuilt);
+        failBackfills(space -> space == heavy || isBuilt(space));
         rehearsal.await(rehearsal.write(List.of(new Put("orders", 1_000, List.of(1, 90, 2), 1))));
         world.runFor(Duration.ofSeconds(15));
 
@@ -203,10 +203,10 @@ class OverrunTest {
                 });
     }
 
-    /** A rebuild that began before would have to take the same write as a change. */
+    /** A rebuild that began before would have to take the same write as a change. From level 6 on the view catches up instead. */
     @Test
     void aRebuildWaitsUntilTheHeavyWriteHasBeenComputed() {
-        start(Setup.steady());
+        start(Setup.steady().atFeatureLevel(5));
         stopTraffic();
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
         int heavy = storeOf("by_customer");

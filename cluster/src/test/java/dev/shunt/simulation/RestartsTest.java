@@ -69,7 +69,15 @@ class RestartsTest implements Observer {
     @Test
     void aHoldThatEditsNothingIsDoneOnceTheViewIsBack() {
         start(Change.METADATA);
-        overwhelmLive("by_customer");
+        List<StoreId> stores = journal()
+                .live()
+                .catalog()
+                .relations()
+                .get("by_customer")
+                .stores()
+                .toList();
+        cluster.log.replay(new Entry(
+                cluster.log.term(), new Step.SetAsideStores(stores, SetAside.Cause.HEAVY_WRITE, "of a write", 0)));
         world.runUntil("the view set aside", Calm.PATIENCE, () -> !setAside().isEmpty());
         var options = new PlanOptions(false, false, false, Optional.empty()).holding(true);
         MigrationReport hold = rehearsal

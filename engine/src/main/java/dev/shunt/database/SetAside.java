@@ -3,6 +3,7 @@ package dev.shunt.database;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.value.RevealingException;
+import dev.shunt.value.Since;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Supervision;
@@ -14,11 +15,36 @@ import java.util.Optional;
  *
  * @param reason for people; it completes the words "was set aside because"
  * @param freeze present if some of their views can be read as they stood at one point. Reading any other is an error
+ * @param round present if they are <em>behind</em>: they have kept their rows, and catch up by the difference. Otherwise a migration builds them again
  */
-public record SetAside(List<StoreId> stores, Cause cause, String reason, long sinceMillis, Optional<Freeze> freeze) {
+public record SetAside(
+        List<StoreId> stores,
+        Cause cause,
+        String reason,
+        long sinceMillis,
+        Optional<Freeze> freeze,
+        @Since(Round.LEVEL) Optional<Round> round) {
+    /**
+     * One round of catching up, from the point of the freeze. That has images of all that the views read, as the stores themselves move on.
+     *
+     * @param number names its backfills
+     * @param stores those of the group that no earlier group has
+     * @param until present once another heavy write has come. The round then ends just before that, and this becomes the freeze
+     */
+    public record Round(int number, List<StoreId> stores, Optional<Freeze> until) {
+        public static final int LEVEL = 6;
+
+        public Round endingAt(Optional<Freeze> end) {
+            return new Round(number, stores, end);
+        }
+    }
+
+    public SetAside(List<StoreId> stores, Cause cause, String reason, long sinceMillis, Optional<Freeze> freeze) {
+        this(stores, cause, reason, sinceMillis, freeze, Optional.empty());
+    }
 
     public enum Cause {
-        /** One write changed too many of their rows for an epoch. They are being built again. */
+        /** One write changed too many of their rows for an epoch. They catch up, or are being built again. */
         HEAVY_WRITE(SqlState.NOT_IN_PREREQUISITE_STATE),
         /** Only the tables' rows were imported. They are being built, which no estimate may refuse. */
         IMPORTED(SqlState.NOT_IN_PREREQUISITE_STATE),
@@ -76,7 +102,15 @@ public record SetAside(List<StoreId> stores, Cause cause, String reason, long si
     }
 
     public SetAside with(Optional<Freeze> other) {
-        return new SetAside(stores, cause, reason, sinceMillis, other);
+        return new SetAside(stores, cause, reason, sinceMillis, other, round.filter(_ -> other.isPresent()));
+    }
+
+    public SetAside in(Optional<Round> other) {
+        return new SetAside(stores, cause, reason, sinceMillis, freeze, other);
+    }
+
+    public boolean isBehind() {
+        return round.isPresent();
     }
 
     /** What a reader is told if the view cannot be read at the point of a freeze. */

@@ -21,6 +21,7 @@ import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.engine.program.BackfillId;
 import dev.shunt.engine.program.Program;
 import dev.shunt.engine.program.ProgramCompiler;
+import dev.shunt.engine.shard.BuildStep;
 import dev.shunt.engine.shard.Shard;
 import dev.shunt.operator.table.ShardWrites;
 import dev.shunt.storage.ShardState;
@@ -57,6 +58,7 @@ public final class Engine {
 
     private EpochGuard latestGuard;
     private boolean continuesTransaction;
+    private volatile boolean wasAborted;
     private CompletableFuture<EpochOutcome> latest = CompletableFuture.completedFuture(null);
 
     /**
@@ -100,8 +102,8 @@ public final class Engine {
     }
 
     /**
-     * Runs an epoch, after the one before has succeeded. The caller then seals the states. If it fails they are left
-     * halfway, and are good only for closing.
+     * Runs an epoch, after the one before has succeeded. The caller then seals the states, also if it fails with
+     * {@link EpochAborted}. After any other failure they are left halfway, and are good only for closing.
      *
      * @param dataflow compiled anew only if it is another object than last time
      * @param changes the last change of a key wins, and those of unknown tables are ignored
@@ -114,19 +116,18 @@ public final class Engine {
             if (!latest.isDone()) {
                 throw new IllegalStateException("Epoch " + epoch + " was started before the last one ended");
             }
-            if (latest.isCompletedExceptionally()) {
+            if (latest.isCompletedExceptionally() && !wasAborted) {
                 return latest.copy();
             }
             latest = outcome;
+            wasAborted = false;
             guard = continuesTransaction ? latestGuard.continued(limit) : new EpochGuard(limit, nodeLimit, pool);
             continuesTransaction = false;
             latestGuard = guard;
         }
         var _ = adopt(dataflow)
                 .thenCompose(_ -> tasks.submit(() -> backfills.begin(epoch, program, order)))
-                .thenCompose(step -> new EpochRun(epoch, program, states.navigableKeySet(), tasks, router, exchange)
-                        .start(id -> shard(id).begin(step, guard), changes)
-                        .thenApply(reports -> backfills.end(program, step, reports)))
+                .thenCompose(step -> compute(epoch, step, guard, changes, limit))
                 .whenComplete((result, failure) -> {
                     exchange.endEpoch(epoch);
                     guard.close();
@@ -137,6 +138,26 @@ public final class Engine {
                     }
                 });
         return outcome;
+    }
+
+    private CompletableFuture<EpochOutcome> compute(
+            long epoch, BuildStep step, EpochGuard guard, Map<ShardId, ShardWrites> changes, WorkLimit limit) {
+        var run = new EpochRun(
+                epoch,
+                program,
+                states.navigableKeySet(),
+                tasks,
+                router,
+                exchange,
+                limit.aborts().isPresent());
+        return run.start(id -> shard(id).begin(step, guard), changes).thenApply(reports -> {
+            EpochOutcome outcome = backfills.end(program, step, reports);
+            run.asAborted(outcome).ifPresent(aborted -> {
+                wasAborted = true;
+                throw aborted;
+            });
+            return outcome;
+        });
     }
 
     /** Spares a later epoch the compiling of this dataflow. Any thread may call it at any time, and does the work. */

@@ -3,12 +3,20 @@ package dev.shunt.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.PlanOptions;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.testing.Postgres;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -16,6 +24,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each golden plan's hidden state misses writes, while it is built, once it is, and while it catches up. It must then equal PostgreSQL. */
 class FallingBehindTest {
+    private static final long SEED = Long.getLong("fuzz.first", 0);
+
     private static Connection postgres;
 
     @BeforeAll
@@ -40,10 +50,91 @@ class FallingBehindTest {
         migrate(scenario, PlannerRig.FULL_REFRESH, false);
     }
 
-    private static void migrate(Scenario scenario, PlanOptions options, boolean failsOver)
-            throws SQLException, IOException {
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("dev.shunt.planner.Scenario#all")
+    void anAbortedEpochLeavesNothingOfItsWrites(Scenario scenario) throws SQLException, IOException {
+        createTables();
+        var writes = new RandomWrites(40);
+        var random = new Random(scenario.toString().hashCode());
+        try (var rig = new PlannerRig(postgres, scenario.live(), scenario.planner())) {
+            rig.epoch(writes.next(rig.live().catalog(), 60), 0);
+            Plan plan = rig.begin(scenario.edits().getFirst().graph(), PlannerRig.USUAL);
+            for (int epoch = 0; epoch < 12; epoch++) {
+                var left = new AtomicInteger(3);
+                // On some shards only, at any level, while backfills start, save ranges and are attached.
+                rig.abortedEpochs(
+                        writes.next(rig.live().catalog(), 3),
+                        10L * random.nextInt(4),
+                        _ -> random.nextInt(4) == 0 && left.getAndDecrement() > 0);
+            }
+            rig.verify("during the transition");
+            rig.fill();
+            rig.swap(plan);
+            rig.epoch(writes.deletes(rig.live().catalog()), 0);
+            rig.verify("after the swap");
+        }
+    }
+
+    @ParameterizedTest(name = "{0}")
+    @MethodSource("dev.shunt.planner.Scenario#all")
+    void liveStoresCatchUpInRoundsThroughFailovers(Scenario scenario) throws SQLException, IOException {
+        createTables();
+        var writes = new RandomWrites(40);
+        var random = new Random(scenario.toString().hashCode() + SEED);
+        try (var rig = new PlannerRig(postgres, scenario.live(), scenario.planner())) {
+            rig.epoch(writes.next(rig.live().catalog(), 60), 0);
+            rig.failOverBetweenRanges();
+            // Its stores then include forks, and groups whose accumulators have inputs of their own.
+            Plan plan = rig.begin(scenario.edits().getFirst().graph(), PlannerRig.USUAL);
+            rig.fill();
+            rig.swap(plan);
+            rig.epoch(List.of(), 0);
+            Dataflow live = rig.live().dataflow();
+            Set<StoreId> behind = Downstream.of(
+                    live.stores().stream()
+                            .filter(store -> store instanceof Store.Derived derived
+                                    && !derived.inputs().isEmpty()
+                                    && random.nextInt(3) == 0)
+                            .map(Store::id)
+                            .toList(),
+                    List.of(live));
+            Map<StoreId, StoreId> since = rig.images(behind);
+            for (int left = 2; left >= 0; left--) {
+                int round = rig.nextNumber();
+                rig.catchUp(behind, round, since, Optional.empty());
+                writeAWhile(rig, writes, random);
+                if (left > 0) {
+                    Map<StoreId, StoreId> until = rig.images(behind);
+                    rig.catchUp(behind, round, since, Optional.of(until));
+                    writeAWhile(rig, writes, random);
+                    since = until;
+                }
+                assertThat(rig.fill().rowsScannedByFill())
+                        .as("what is built again")
+                        .isEmpty();
+            }
+            rig.cancel();
+            rig.epoch(writes.next(rig.live().catalog(), 4), 0);
+            rig.verify("once it has caught up");
+            rig.epoch(writes.deletes(rig.live().catalog()), 0);
+            rig.verify("after deletes");
+        }
+    }
+
+    private static void writeAWhile(PlannerRig rig, RandomWrites writes, Random random) throws SQLException {
+        for (int epoch = random.nextInt(6); epoch >= 0; epoch--) {
+            rig.epoch(writes.next(rig.live().catalog(), 1 + random.nextInt(4)), 10L * random.nextInt(3));
+        }
+    }
+
+    private static void createTables() throws SQLException, IOException {
         Postgres.execute(
                 postgres, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + Files.readString(Scenario.TABLES));
+    }
+
+    private static void migrate(Scenario scenario, PlanOptions options, boolean failsOver)
+            throws SQLException, IOException {
+        createTables();
         var writes = new RandomWrites(40);
         var random = new Random(scenario.toString().hashCode());
         try (var rig = new PlannerRig(postgres, scenario.live(), scenario.planner())) {

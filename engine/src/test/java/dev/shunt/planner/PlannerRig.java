@@ -15,11 +15,14 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.MissedChanges;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.expression.Expression;
+import dev.shunt.planner.wiring.Stores;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.rehearsal.RehearsalOutcome;
 import dev.shunt.rehearsal.Rehearser;
@@ -39,8 +42,12 @@ import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /** The planner and the engine, with a PostgreSQL database that is given the same rows. */
@@ -108,6 +115,37 @@ final class PlannerRig implements AutoCloseable {
     void release() {
         live = live.released();
         running = live.dataflow();
+    }
+
+    /**
+     * Has some live stores and all below them miss the changes from now on, as the ledger would.
+     *
+     * @param since the images that {@link #images} gave at the point where they stand
+     */
+    void catchUp(Set<StoreId> stores, int round, Map<StoreId, StoreId> since, Optional<Map<StoreId, StoreId>> until) {
+        var missed = new MissedChanges(round, since, until);
+        var all = new ArrayList<Store>();
+        live.dataflow()
+                .stores()
+                .forEach(store ->
+                        all.add(stores.contains(store.id()) ? Stores.owed((Store.Derived) store, missed) : store));
+        Map<StoreId, Store> byId = live.dataflow().storesById();
+        Stream.concat(Stream.of(since), until.stream())
+                .forEach(images -> images.forEach((origin, image) -> all.add(Stores.imageOf(byId.get(origin), image))));
+        running = new Dataflow(all);
+    }
+
+    /** New numbers for all other stores than these. */
+    Map<StoreId, StoreId> images(Set<StoreId> stores) {
+        var images = new LinkedHashMap<StoreId, StoreId>();
+        live.dataflow().stores().stream()
+                .filter(store -> !stores.contains(store.id()) && !(store instanceof Store.Output))
+                .forEach(store -> images.put(store.id(), new StoreId(nextNumber())));
+        return images;
+    }
+
+    int nextNumber() {
+        return freeNumber++;
     }
 
     void cancel() {
@@ -185,6 +223,15 @@ final class PlannerRig implements AutoCloseable {
 
     EpochOutcome missedEpoch(List<Write> writes, long fillRowsPerShard) throws SQLException {
         return engine.missedEpoch(running, changesOf(writes), fillRowsPerShard);
+    }
+
+    /** Has the writes aborted for as long as some store that they reach is overwhelmed. */
+    void abortedEpochs(List<Write> writes, long fillRowsPerShard, Predicate<StoreId> overwhelmed) throws SQLException {
+        List<RowChange> changes = changesOf(writes);
+        boolean aborted;
+        do {
+            aborted = engine.isAborted(running, changes, fillRowsPerShard, overwhelmed);
+        } while (aborted);
     }
 
     private List<RowChange> changesOf(List<Write> writes) throws SQLException {

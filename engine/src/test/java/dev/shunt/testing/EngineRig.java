@@ -12,6 +12,7 @@ import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.Engine;
+import dev.shunt.engine.EpochAborted;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.build.BuildResources;
@@ -48,6 +49,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -69,6 +71,7 @@ public final class EngineRig implements AutoCloseable {
     private WorkLimit workLimit = WorkLimit.NONE;
     private long epoch;
     private boolean failsOver;
+    private Predicate<StoreId> overwhelmed = _ -> false;
     private int rangesSaved;
     private int loans;
     private long rowsChanged;
@@ -122,7 +125,8 @@ public final class EngineRig implements AutoCloseable {
                             scheduler,
                             2,
                             buildBytes,
-                            limit,
+                            limit.counting(store ->
+                                    overwhelmed.test(store) || limit.extraWork().overwhelms(store)),
                             pool,
                             (to, message) -> scheduler.deliver(
                                     () -> started.get(to.number()).receiveBuilt(self, message))),
@@ -239,6 +243,29 @@ public final class EngineRig implements AutoCloseable {
                 next, changes, order(fillRowsPerShard).leavingBehind(Set.copyOf(BackfillId.allIn(next))));
     }
 
+    /** Tries an epoch in which the rows that reach some stores are too much for them. Returns whether it was aborted, on all nodes. */
+    public boolean isAborted(Dataflow next, List<RowChange> changes, long fillRowsPerShard, Predicate<StoreId> stores) {
+        WorkLimit usual = workLimit;
+        workLimit = new WorkLimit(0, Integer.MAX_VALUE).aborting();
+        overwhelmed = stores;
+        var aborted = new ConcurrentLinkedQueue<EpochAborted>();
+        end(
+                next,
+                begin(next, changes, order(fillRowsPerShard)).stream()
+                        .map(outcome -> outcome.exceptionally(failure -> {
+                            var abort = (EpochAborted) failure.getCause();
+                            aborted.add(abort);
+                            return abort.outcome();
+                        }))
+                        .toList());
+        workLimit = usual;
+        overwhelmed = _ -> false;
+        if (!aborted.isEmpty() && aborted.size() < nodes) {
+            throw new IllegalStateException("Only some nodes have aborted the epoch");
+        }
+        return !aborted.isEmpty();
+    }
+
     private EpochOutcome epochThatMayFailOver(Dataflow next, List<RowChange> changes, BuildOrder order) {
         if (!failsOver) {
             return epoch(next, changes, order);
@@ -257,7 +284,10 @@ public final class EngineRig implements AutoCloseable {
     }
 
     public EpochOutcome epoch(Dataflow next, List<RowChange> changes, BuildOrder order) {
-        List<CompletableFuture<EpochOutcome>> outcomes = begin(next, changes, order);
+        return end(next, begin(next, changes, order));
+    }
+
+    private EpochOutcome end(Dataflow next, List<CompletableFuture<EpochOutcome>> outcomes) {
         CompletableFuture<Void> done = CompletableFuture.allOf(outcomes.toArray(CompletableFuture[]::new));
         for (CompletableFuture<EpochOutcome> outcome : outcomes) {
             // The others would wait for a failed node for ever.

@@ -63,8 +63,11 @@ final class FrozenViews {
                                     snapshot.setAside(fresh).isEmpty() ? "fresh" : "at another point"));
         });
         double seconds = freeze.secondsLeft(System.currentTimeMillis());
-        String outlook =
-                seconds > 0 ? String.format(Locale.ROOT, "about %.1f s to go", seconds) : "later than estimated";
+        String late =
+                snapshot.setAside(frozen.getFirst()).filter(SetAside::isBehind).isPresent()
+                        ? "a write changed too many of its rows at once"
+                        : "later than estimated";
+        String outlook = seconds > 0 ? String.format(Locale.ROOT, "about %.1f s to go", seconds) : late;
         frozen.forEach(view -> client.warn(SqlState.CATCHING_UP, describe(view, freeze) + "; " + outlook));
     }
 

@@ -33,6 +33,7 @@ final class BuildDriver {
     private final LeaderTerm term;
     private final GenerationWorkers workers;
     private final List<MigrationBuild> builds;
+    private final Set<Integer> rounds;
     private final OpenRanges ranges;
     private final Map<NodeId, BuildStatus> statuses = new TreeMap<>();
     private final Set<NodeId> watched = new HashSet<>();
@@ -50,7 +51,13 @@ final class BuildDriver {
     /** Those that the last epoch started. */
     private Set<BackfillId> newest = Set.of();
 
-    BuildDriver(LeaderTerm term, GenerationWorkers workers, List<MigrationBuild> builds, OpenRanges ranges) {
+    BuildDriver(
+            LeaderTerm term,
+            GenerationWorkers workers,
+            List<MigrationBuild> builds,
+            Set<Integer> rounds,
+            OpenRanges ranges) {
+        this.rounds = rounds;
         this.ranges = ranges;
         this.term = term;
         this.workers = workers;
@@ -180,6 +187,7 @@ final class BuildDriver {
     /** By first fill, which is how a {@link ScanGrant} names migrations. */
     private Map<Integer, Pacing> pacings() {
         var pacings = new TreeMap<Integer, Pacing>();
+        rounds.forEach(round -> pacings.put(round, Pacing.FREE));
         for (MigrationBuild build : builds) {
             build.firstFill()
                     .ifPresent(

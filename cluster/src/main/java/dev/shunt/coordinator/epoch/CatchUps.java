@@ -74,9 +74,13 @@ public final class CatchUps {
         return running.canBeRequeued();
     }
 
-    /** Call it between generations, when these writes were too much for those stores. {@code reason} completes the word "because". */
+    /** Call it before any further epoch, when these writes were too much for those stores. {@code reason} completes the word "because". */
     CompletableFuture<Verdict> fallBehind(
-            RunningMigration running, List<Portion> writes, List<StoreId> stores, String reason) {
+            RunningMigration running,
+            List<Portion> writes,
+            List<StoreId> stores,
+            String reason,
+            Optional<Step.Abort> abort) {
         long id = running.migration().id();
         Series series = byPlan.computeIfAbsent(PlanId.of(running), _ -> new Series());
         series.length = isWithin(series.lastAt, SERIES) ? series.length + 1 : 1;
@@ -89,7 +93,7 @@ public final class CatchUps {
                 WriteSize.halfOfTheLargest(writes, tablesAbove(stores)),
                 term.loop().now());
         LOG.warn("migration {} falls behind, and will catch up in the background, because {}", id, reason);
-        return term.append(new Step.FallBehind(id));
+        return term.append(new Step.FallBehind(id, abort));
     }
 
     private void standStill(Series series, Duration rest) {

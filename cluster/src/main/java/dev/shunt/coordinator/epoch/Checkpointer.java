@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.SortedSet;
+import java.util.function.UnaryOperator;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -56,6 +57,7 @@ final class Checkpointer {
     private Duration workedAt = Duration.ZERO;
     private double pressureAfterEpoch;
     private List<FillProgress> progress = List.of();
+    private List<FillProgress> beingSaved = List.of();
 
     Checkpointer(
             LeaderTerm term,
@@ -91,6 +93,13 @@ final class Checkpointer {
 
     void progressed(FillProgress more) {
         progress = FillProgress.combine(progress, List.of(more));
+    }
+
+    /** A migration falls behind. No checkpoint that is recorded from now on may call it finished on account of an earlier epoch. */
+    void unfinish(long migration) {
+        UnaryOperator<FillProgress> unfinished = each -> each.migration() == migration ? each.unfinished() : each;
+        progress = progress.stream().map(unfinished).toList();
+        beingSaved = beingSaved.stream().map(unfinished).toList();
     }
 
     /** The fullest node's share of the memory for unsaved changes. */
@@ -143,12 +152,12 @@ final class Checkpointer {
         return wanted && copies.canBeDurable();
     }
 
-    /** Runs {@code resume} when the shards have been cut, and the next epoch may start. */
-    void cut(EpochId after, CommitPoint point, Runnable resume) {
+    /** Runs {@code resume} when the shards have been cut, and the next epoch may start, and {@code recorded} when the log has the checkpoint. */
+    void cut(EpochId after, CommitPoint point, Runnable resume, Runnable recorded) {
         CheckpointId parent = term.state().checkpoint().id();
         // The ledger may already be in a successor's generation, whose files must not be forged.
         var id = new CheckpointId(after.generation(), parent.number() + 1);
-        List<FillProgress> filled = progress;
+        beingSaved = progress;
         scanWindow.checkpointCut(term.loop().now());
         saving = true;
         window.checkpointCut();
@@ -168,11 +177,11 @@ final class Checkpointer {
                     workers.order(
                             ToWorker.SAVED,
                             (_, fence) -> new ToWorker.AwaitCheckpoint(fence, id),
-                            replies -> record(new Checkpoint(id, point), filled, ToWorker.Saved.together(replies)));
+                            replies -> record(new Checkpoint(id, point), ToWorker.Saved.together(replies), recorded));
                 });
     }
 
-    private void record(Checkpoint checkpoint, List<FillProgress> filled, ToWorker.Saved saved) {
+    private void record(Checkpoint checkpoint, ToWorker.Saved saved, Runnable recorded) {
         Map<ShardId, SortedSet<NodeId>> holders = saved.holders();
         // The log is trimmed behind a checkpoint, so from then on these copies are all there is.
         if (holders.size() < term.shape().shardCount()
@@ -183,7 +192,7 @@ final class Checkpointer {
         warnIfOnOneHost(holders);
         var step = new Step.RecordCheckpoint(
                 checkpoint,
-                filled.stream()
+                beingSaved.stream()
                         .map(each -> each.taking(saved.bytesByNode(each.migration())))
                         .toList(),
                 term.loop().wallMillis(),
@@ -197,6 +206,7 @@ final class Checkpointer {
             HoldLimits.enforce(term, catchUps, saved);
             pressureAfterEpoch = 0;
             lastSave = term.loop().since(cutAt);
+            recorded.run();
         });
     }
 

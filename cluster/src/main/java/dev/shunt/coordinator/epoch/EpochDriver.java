@@ -24,6 +24,7 @@ import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Stretch;
 import dev.shunt.ledger.Twins;
+import dev.shunt.protocol.EpochFailure;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.EpochWork;
 import dev.shunt.protocol.Interim;
@@ -36,6 +37,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -58,6 +60,7 @@ final class EpochDriver {
     private final CatchUps catchUps;
     private final WriteGap gap = new WriteGap();
     private final Checkpointer checkpoints;
+    private final Rounds rounds;
     private final Stamper stamper;
     private final Handover handover;
     private final ScanProgress scans;
@@ -72,6 +75,7 @@ final class EpochDriver {
     private Optional<Stage> stage = Optional.empty();
     private Optional<BuildDriver> fills = Optional.empty();
     private List<MigrationBuild> builds = List.of();
+    private boolean lacksABuild;
     private boolean unsent;
     private Optional<Twins> twins = Optional.empty();
     private Duration writesTakenAt;
@@ -92,14 +96,14 @@ final class EpochDriver {
 
     /** Which dataflow is in force: that of a version, with the transitions of some migrations from it or back to it. */
     private record Stage(
-            long version, Dataflow live, List<Transition> transitions, List<Transition> filling, int setAside) {
+            long version, Dataflow live, List<Transition> transitions, List<Transition> filling, SetAsides setAside) {
         static Stage of(Journal journal, SetAsides setAside) {
             return new Stage(
                     journal.live().number(),
                     journal.live().dataflow(),
                     journal.inTransition().stream().map(Transition::of).toList(),
                     journal.filling().stream().map(Transition::of).toList(),
-                    setAside.all().size());
+                    setAside);
         }
     }
 
@@ -128,6 +132,7 @@ final class EpochDriver {
         window = pace.window();
         scans = new ScanProgress(term, workers);
         checkpoints = new Checkpointer(term, roster, workers, window, catchUps, scans.window());
+        rounds = new Rounds(term, workers);
         stamper = new Stamper(term);
         handover = new Handover(term.loop(), checkpoints, scans);
         dataflows = new DataflowSender(workers);
@@ -199,6 +204,7 @@ final class EpochDriver {
         if (caughtUp) {
             loadFeed.review(point);
         }
+        rounds.review();
         NextStep step = NextStep.of(state(), () -> demand(urgent));
         waitsFor = EpochsWait.WORKERS;
         switch (step) {
@@ -257,7 +263,7 @@ final class EpochDriver {
         } else {
             busy = true;
             stamper.cut();
-            checkpoints.cut(epoch, point, () -> busy = false);
+            checkpoints.cut(epoch, point, () -> busy = false, rounds.checkpointCut());
         }
     }
 
@@ -266,7 +272,7 @@ final class EpochDriver {
     }
 
     private boolean hasBuildWork() {
-        return builds.stream().anyMatch(build -> build.hasWorkAt(point));
+        return rounds.haveWorkLeft() || builds.stream().anyMatch(build -> build.hasWorkAt(point));
     }
 
     /** Whether writes that are due wait for a migration to catch up. */
@@ -342,7 +348,7 @@ final class EpochDriver {
 
     /** Migration work waits during recovery, and while memory is short. */
     private boolean wantsToFill() {
-        return !builds.stream().allMatch(MigrationBuild::isFilled)
+        return (rounds.haveWorkLeft() || !builds.stream().allMatch(MigrationBuild::isFilled))
                 && caughtUp
                 && failures.allowsPiecesAt(point)
                 && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
@@ -381,6 +387,10 @@ final class EpochDriver {
             EpochCost cost =
                     EpochCost.of(took, reports.stream().map(EpochReport::work).toList());
             epochStartedAt = Optional.empty();
+            if (reports.getFirst().aborted().isPresent()) {
+                aborted(work, took, reports);
+                return;
+            }
             LOG.debug(
                     "{}: {} writes, {} rows changed, {} attached, {} ms, {} busy, {} of work",
                     epoch,
@@ -417,19 +427,28 @@ final class EpochDriver {
     private WorkLimit limitOf(Stretch writes) {
         CommitPoint end =
                 writes.endsTransaction() ? writes.end() : term.ledger().committed();
-        return WorkLimit.of(writes.rows(), term.limits().fanOutEntries())
+        WorkLimit limit = WorkLimit.of(writes.rows(), term.limits().fanOutEntries())
                 .allowing(failures.allowances()
                         .grant(window.untriedBetween(point, end, term.loop().now()), writes.end(), !caughtUp));
+        return term.shape().featureLevel() >= WorkLimit.ABORT_LEVEL ? limit.aborting() : limit;
     }
 
     /** Turns to the journal's dataflow, which the next epoch brings to the workers. */
     private void enter(Ledger.Work work) {
         Journal journal = work.journal();
         Optional<Stage> next = Optional.of(Stage.of(journal, work.setAside()));
+        Set<Integer> roundsBefore = rounds.numbers();
+        if (!next.equals(stage)) {
+            rounds.follow(work);
+        }
+        if (lacksABuild
+                || !roundsBefore.equals(rounds.numbers())
+                || !stage.map(Stage::filling).equals(next.map(Stage::filling))) {
+            followBuildsOf(journal);
+        }
         if (next.equals(stage)) {
             return;
         }
-        boolean sameBuilds = stage.map(Stage::filling).equals(next.map(Stage::filling));
         if (stage.isPresent()) {
             pace.loads().forget();
             window.dataflowChanged(
@@ -437,12 +456,14 @@ final class EpochDriver {
         }
         stage = next;
         unsent = true;
-        if (!sameBuilds) {
-            builds = journal.filling().stream().map(this::buildOf).toList();
-            fills = builds.isEmpty()
-                    ? Optional.empty()
-                    : Optional.of(new BuildDriver(term, workers, builds, scans.ranges()));
-        }
+    }
+
+    private void followBuildsOf(Journal journal) {
+        lacksABuild = false;
+        builds = journal.filling().stream().map(this::buildOf).toList();
+        fills = builds.isEmpty() && rounds.numbers().isEmpty()
+                ? Optional.empty()
+                : Optional.of(new BuildDriver(term, workers, builds, rounds.numbers(), scans.ranges()));
     }
 
     /** One that is under way does not notice other migrations begin and end. */
@@ -453,13 +474,42 @@ final class EpochDriver {
                 .orElseGet(() -> new MigrationBuild(running, term.ledger().committed(), scanMarks, catchUps));
     }
 
+    /** The epoch counts as one without writes that is not published. The next waits until the log has the remedy. */
+    private void aborted(Ledger.Work work, Duration took, List<EpochReport> reports) {
+        EpochFailure failure = reports.stream()
+                .flatMap(report -> report.failure().stream())
+                .reduce(EpochFailure::and)
+                .orElseThrow();
+        LOG.info("{} was aborted after {} ms, at point {}: {}", epoch, took.toMillis(), point.position(), failure);
+        window.takeBackTo(point);
+        pace.meter().skipEpoch(term.loop().now());
+        countWork(took, true, false, reports);
+        stamper.epochEnded(work, reports, List.of(), false);
+        trackBuilds(reports, _ -> false, List.of());
+        var abort = new Step.Abort(epoch.generation(), point);
+        workers.await(
+                failures.epochAborted(failure, new EpochFailureHandler.Aborted(abort, this::unfinish)),
+                () -> busy = false);
+    }
+
+    /** A build that was found complete is followed anew from the next epoch on, as a new generation would. */
+    private void unfinish(long migration) {
+        checkpoints.unfinish(migration);
+        builds = builds.stream()
+                .filter(build -> build.migration() != migration || build.mayMissEpochs())
+                .toList();
+        lacksABuild = true;
+    }
+
     private void finish(Ledger.Work work, List<EpochReport> reports) {
         Stretch writes = work.writes();
         point = writes.end();
         this.failures.epochEnded();
         busy = false;
         List<EpochOutcome> outcomes = reports.stream().map(EpochReport::outcome).toList();
-        List<RowFailure> failures = oneForEachCheck(outcomes);
+        List<RowFailure> failures = oneForEachCheck(outcomes).stream()
+                .filter(failure -> !work.setAside().isBehind(failure.check()))
+                .toList();
         boolean publishable = writes.endsTransaction()
                 && reachesFrontier(work.journal(), writes.load().isPresent());
         stamper.epochEnded(work, reports, failures, publishable);
@@ -527,16 +577,7 @@ final class EpochDriver {
     }
 
     private void measure(Duration took, EpochCost cost, Stretch writes, boolean forFills, List<EpochReport> reports) {
-        checkpoints.worked(
-                took,
-                forFills,
-                writes.includesLoad(),
-                reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
-        fills.ifPresent(driver -> driver.epochEnded(reports, !forFills));
-        if (fills.filter(BuildDriver::hasFinishedAStep).isPresent()) {
-            checkpoints.stepFinished();
-            scans.window().stepFinished();
-        }
+        countWork(took, forFills, writes.includesLoad(), reports);
         if (!forFills) {
             pace.observe(took, cost, writes);
         }
@@ -553,8 +594,24 @@ final class EpochDriver {
         }
     }
 
+    private void countWork(Duration took, boolean forFills, boolean ofLoads, List<EpochReport> reports) {
+        checkpoints.worked(
+                took,
+                forFills,
+                ofLoads,
+                reports.stream().mapToDouble(EpochReport::unsavedPressure).max().orElse(0));
+        fills.ifPresent(driver -> driver.epochEnded(reports, !forFills));
+        if (fills.filter(BuildDriver::hasFinishedAStep).isPresent()) {
+            checkpoints.stepFinished();
+            scans.window().stepFinished();
+        }
+    }
+
     private void trackBuilds(List<EpochReport> reports, Predicate<MigrationBuild> isWhole, List<RowFailure> failures) {
         scans.epochEnded(reports);
+        if (rounds.epochEnded(reports)) {
+            checkpoints.stepFinished();
+        }
         for (MigrationBuild build : builds) {
             FillProgress progress = build.after(
                     reports,

@@ -33,6 +33,7 @@ import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,7 +52,7 @@ final class EpochFailureHandler {
 
     private static final String TOO_MUCH = "changes too many of its rows at once, or takes too long or too much memory";
 
-    /** Each try costs a replay, so a part with no more transactions than this is not split again. */
+    /** Each try holds up all views, so a part with no more transactions than this is not split again. */
     private static final int FEW_TRANSACTIONS = 64;
 
     /** Faults of nodes must not be taken for a stall: it is this long without a publication, though epochs are tried. */
@@ -74,11 +75,19 @@ final class EpochFailureHandler {
             List<Portion> writes,
             List<Long> missedBy,
             long rowsWritten,
-            boolean isSlice) {
+            boolean isSlice,
+            boolean beganWithinTransaction) {
         long transactions() {
             return to.position() - from.position();
         }
     }
+
+    /**
+     * A generation that goes on after a failed epoch.
+     *
+     * @param unfinish must be told of each migration that falls behind, before the log is
+     */
+    record Aborted(Step.Abort step, LongConsumer unfinish) {}
 
     private final LeaderTerm term;
     private final FullDisks fullDisks;
@@ -91,6 +100,7 @@ final class EpochFailureHandler {
     private final SortedMap<Long, String> awaitingPlan = new TreeMap<>();
 
     private Optional<Epoch> running = Optional.empty();
+    private CommitPoint heavyWritesEnd = CommitPoint.START;
     private boolean withinTransaction;
     private Optional<String> unexplainedError = Optional.empty();
 
@@ -128,7 +138,8 @@ final class EpochFailureHandler {
                 writes.portions(),
                 missedBy,
                 writes.rows(),
-                withinTransaction || !writes.endsTransaction()));
+                withinTransaction || !writes.endsTransaction(),
+                withinTransaction));
         withinTransaction = !writes.endsTransaction();
     }
 
@@ -145,9 +156,12 @@ final class EpochFailureHandler {
         return splits.latestEndAfter(point, term.ledger().committed());
     }
 
-    /** Backfills wait while one of them lacks a plan, and while the writes of a failed epoch are run again, which may end the generation. */
+    /** Backfills wait while one of them lacks a plan, and while the writes of a failed epoch are run again. A catch-up that began before those would only meet them again. */
     boolean allowsPiecesAt(CommitPoint point) {
-        return awaitingPlan.isEmpty() && !splits.contain(point) && !fullDisks.pausesBuilds();
+        return awaitingPlan.isEmpty()
+                && !splits.contain(point)
+                && point.covers(heavyWritesEnd)
+                && !fullDisks.pausesBuilds();
     }
 
     /** An internal error that stops every view, as it is not that of any store. */
@@ -163,37 +177,50 @@ final class EpochFailureHandler {
         withinTransaction = false;
         lackedNodes = workers.lackedNodes();
         failedEpochs = last.isEmpty() || lackedNodes || generationsSincePublication() == 0 ? 0 : failedEpochs + 1;
-        if (failure.isEmpty() || last.isEmpty()) {
-            return CompletableFuture.completedFuture(null);
-        }
+        return failure.isEmpty() || last.isEmpty()
+                ? CompletableFuture.completedFuture(null)
+                : remedy(failure.get(), last.get(), Optional.empty());
+    }
+
+    /** The shards have taken back the running epoch's writes. The next should wait for the result. */
+    CompletableFuture<?> epochAborted(EpochFailure failure, Aborted aborted) {
+        Epoch last = running.orElseThrow();
+        running = Optional.empty();
+        withinTransaction = last.beganWithinTransaction;
+        return remedy(failure, last, Optional.of(aborted));
+    }
+
+    private CompletableFuture<?> remedy(EpochFailure failure, Epoch epoch, Optional<Aborted> aborted) {
         // What is too much for a twin is put down to its origin, with which it goes.
-        List<StoreId> stores = term.ledger().originsOf(failure.get().stores());
-        if (stores.isEmpty() && !failure.get().stores().isEmpty()) {
+        List<StoreId> stores = term.ledger().originsOf(failure.stores());
+        if (stores.isEmpty() && !failure.stores().isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
-        return switch (failure.get()) {
-            case EpochFailure.Overrun overrun -> overran(stores, overrun, last.get());
-            case EpochFailure.Thrown thrown -> threw(stores, thrown);
+        return switch (failure) {
+            case EpochFailure.Overrun overrun -> overran(stores, overrun, epoch, aborted);
+            case EpochFailure.Thrown thrown -> threw(stores, thrown, aborted.map(Aborted::step));
         };
     }
 
-    private CompletableFuture<?> threw(List<StoreId> stores, EpochFailure.Thrown failure) {
+    private CompletableFuture<?> threw(List<StoreId> stores, EpochFailure.Thrown failure, Optional<Step.Abort> abort) {
         String reason = "of an internal error: " + failure.exception();
         if (stores.isEmpty()) {
             LOG.error("no epoch can finish, because {}", reason);
             unexplainedError = Optional.of(failure.exception());
             return rollBack(term.state().journal().inTransition(), _ -> "an epoch failed because " + reason);
         }
-        return blame(stores, failure.cause(), reason);
+        return blame(stopping(stores, failure.cause(), reason).after(abort));
     }
 
-    private CompletableFuture<?> overran(List<StoreId> stores, EpochFailure.Overrun failure, Epoch epoch) {
+    private CompletableFuture<?> overran(
+            List<StoreId> stores, EpochFailure.Overrun failure, Epoch epoch, Optional<Aborted> aborted) {
         failedEpochs = 0;
         if (failure.inBackfill()) {
             String why = failure.whyIndivisible().orElse("one row " + TOO_MUCH);
             // A change may need more memory than a build from nothing, so only the failure of that is final.
-            return buildingOn(stores).stream().anyMatch(catchUps::hasFallenBehind)
-                    ? blame(stores, SetAside.Cause.HEAVY_WRITE, why)
+            return stores.stream().anyMatch(this::isBehind)
+                            || buildingOn(stores).stream().anyMatch(catchUps::hasFallenBehind)
+                    ? blame(stopping(stores, SetAside.Cause.HEAVY_WRITE, why))
                     : cannotGoOn(stores, SetAside.Cause.TOO_LARGE, why);
         }
         Optional<Allowances.Allowance> usedUp = allowances.overran();
@@ -204,15 +231,17 @@ final class EpochFailureHandler {
                         .toList())
                 .orElse(stores);
         return overwhelmed(
-                blamed, epoch, usedUp.isEmpty() && failure.whyIndivisible().isEmpty());
+                blamed, epoch, usedUp.isEmpty() && failure.whyIndivisible().isEmpty(), aborted);
     }
 
     private Stream<StoreId> storesBelow(List<StoreId> tables) {
         return Downstream.of(tables, List.of(term.state().journal().dataflow())).stream()
-                .filter(store -> !tables.contains(store) && !isSpared(store));
+                .filter(store -> !tables.contains(store) && !isSpared(store) && !isBehind(store));
     }
 
-    private CompletableFuture<?> overwhelmed(List<StoreId> stores, Epoch epoch, boolean maySplit) {
+    private CompletableFuture<?> overwhelmed(
+            List<StoreId> stores, Epoch epoch, boolean maySplit, Optional<Aborted> aborted) {
+        Optional<Step.Abort> abort = aborted.map(Aborted::step);
         String reason = "a write just before commit point %d %s".formatted(epoch.to.position(), TOO_MUCH);
         List<RunningMigration> able = ableToFallBehind(stores, epoch);
         // Shorter epochs prove nothing of a build: the replay may start before its backfills did, and so spare it the
@@ -222,11 +251,17 @@ final class EpochFailureHandler {
                 .toList();
         boolean isSplit = !notBuiltBy(building, stores).isEmpty() && epoch.rowsWritten > 0 && maySplit && split(epoch);
         var steps = new ArrayList<CompletableFuture<?>>();
-        (isSplit ? building : able)
-                .forEach(current -> steps.add(catchUps.fallBehind(current, epoch.writes, stores, reason)));
+        for (RunningMigration current : isSplit ? building : able) {
+            aborted.ifPresent(
+                    generation -> generation.unfinish.accept(current.migration().id()));
+            steps.add(catchUps.fallBehind(current, epoch.writes, stores, reason, abort));
+        }
         List<StoreId> others = notBuiltBy(able, stores);
         if (!isSplit && !others.isEmpty()) {
-            steps.add(blame(others, SetAside.Cause.HEAVY_WRITE, reason));
+            Step.SetAsideStores step =
+                    stopping(others, SetAside.Cause.HEAVY_WRITE, reason).after(abort);
+            heavyWritesEnd = term.ledger().committed();
+            steps.add(blame(term.shape().featureLevel() >= SetAside.Round.LEVEL ? step.keepingRows() : step));
         }
         return CompletableFuture.allOf(steps.toArray(CompletableFuture[]::new));
     }
@@ -260,11 +295,11 @@ final class EpochFailureHandler {
             return CompletableFuture.completedFuture(null);
         }
         List<StoreId> failed = awaitingRebuild(migrations, stores);
-        CompletableFuture<?> rolledBack = blame(stores, cause, reason);
+        CompletableFuture<?> rolledBack = blame(stopping(stores, cause, reason));
         return failed.isEmpty()
                 ? rolledBack
                 : rolledBack.thenComposeAsync(
-                        _ -> setAside(failed, cause, "it cannot be built again: " + reason), term.loop());
+                        _ -> setAside(stopping(failed, cause, "it cannot be built again: " + reason)), term.loop());
     }
 
     private static boolean canGoOnInBulk(List<RunningMigration> migrations) {
@@ -294,6 +329,10 @@ final class EpochFailureHandler {
         return term.ledger().setAside().spare(store, term.state().checkpoint());
     }
 
+    private boolean isBehind(StoreId store) {
+        return term.ledger().setAside().isBehind(store);
+    }
+
     private boolean isBuilt(StoreId store) {
         Journal journal = term.state().journal();
         return !Objects.equals(
@@ -318,13 +357,13 @@ final class EpochFailureHandler {
                 reports,
                 term.ledger()::originsOf,
                 store -> term.state().journal().dataflow().storesById().containsKey(store) && !isSpared(store),
-                this::isBuilt);
+                store -> isBuilt(store) || isBehind(store));
         if (!culprits.isEmpty()) {
             String reason = "nodes ran out of memory twice while computing it";
             List<StoreId> built = culprits.stream().filter(this::isBuilt).toList();
             term.afterwards(
                     built.isEmpty()
-                            ? blame(culprits, SetAside.Cause.HEAVY_WRITE, reason)
+                            ? blame(stopping(culprits, SetAside.Cause.HEAVY_WRITE, reason))
                             : cannotGoOn(built, SetAside.Cause.KILLED_NODES, reason),
                     () -> {});
         }
@@ -368,7 +407,7 @@ final class EpochFailureHandler {
         term.afterwards(
                 rollBack(buildingOn(stores), _ -> "no epoch could finish; its views are set aside, so apply it again"),
                 () -> {});
-        term.afterwards(setAside(stores, SetAside.Cause.INTERNAL_ERROR, reason), () -> endingStall = false);
+        term.afterwards(setAside(stopping(stores, SetAside.Cause.INTERNAL_ERROR, reason)), () -> endingStall = false);
     }
 
     private boolean isStalled(RunningMigration waiting) {
@@ -400,17 +439,18 @@ final class EpochFailureHandler {
         return true;
     }
 
-    private CompletableFuture<?> blame(List<StoreId> stores, SetAside.Cause cause, String reason) {
+    private CompletableFuture<?> blame(Step.SetAsideStores step) {
+        List<StoreId> stores = step.stores();
         Journal journal = term.state().journal();
         Map<StoreId, Store> live = journal.live().dataflow().storesById();
         List<RunningMigration> migrations = buildingOn(stores).stream()
                 .filter(current -> !current.isUndoing())
                 .toList();
         if (migrations.isEmpty()) {
-            return setAside(stores, cause, reason);
+            return setAside(step);
         }
         CompletableFuture<?> rolledBack = Futures.all(migrations.stream()
-                .map(current -> term.append(giveWay(current, stores, cause, reason)))
+                .map(current -> term.append(giveWay(current, stores, step.cause(), step.reason())))
                 .toList());
         // What a migration has added to a live store may be all that is wrong with it.
         Map<StoreId, Store> planned = journal.dataflow().storesById();
@@ -419,7 +459,7 @@ final class EpochFailureHandler {
                 .toList();
         return untouched.isEmpty()
                 ? rolledBack
-                : rolledBack.thenComposeAsync(_ -> setAside(untouched, cause, reason), term.loop());
+                : rolledBack.thenComposeAsync(_ -> setAside(step.of(untouched)), term.loop());
     }
 
     /** A heavy write is no fault of the migration's, and a backfill from a later snapshot takes its rows in bulk. */
@@ -455,15 +495,18 @@ final class EpochFailureHandler {
                 .toList());
     }
 
-    private CompletableFuture<Verdict> setAside(List<StoreId> stores, SetAside.Cause cause, String reason) {
+    private Step.SetAsideStores stopping(List<StoreId> stores, SetAside.Cause cause, String reason) {
+        return new Step.SetAsideStores(stores, cause, reason, term.loop().wallMillis());
+    }
+
+    private CompletableFuture<Verdict> setAside(Step.SetAsideStores step) {
         GraphVersion live = term.state().journal().live();
-        LOG.atLevel(cause == SetAside.Cause.HEAVY_WRITE ? Level.WARN : Level.ERROR)
+        LOG.atLevel(step.cause() == SetAside.Cause.HEAVY_WRITE ? Level.WARN : Level.ERROR)
                 .log(
                         "setting aside the views {}, of the stores {}, because {}",
-                        Downstream.views(Downstream.of(stores, List.of(live.dataflow())), live.catalog()),
-                        stores.stream().map(StoreId::number).toList(),
-                        reason);
-        return term.append(
-                new Step.SetAsideStores(stores, cause, reason, term.loop().wallMillis()));
+                        Downstream.views(Downstream.of(step.stores(), List.of(live.dataflow())), live.catalog()),
+                        step.stores().stream().map(StoreId::number).toList(),
+                        step.reason());
+        return term.append(step);
     }
 }

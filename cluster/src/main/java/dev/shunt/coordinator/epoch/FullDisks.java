@@ -51,6 +51,7 @@ final class FullDisks {
     private Duration pausedUntil;
     private Optional<Duration> nearlyFullSince = Optional.empty();
     private boolean rollingBack;
+    private boolean givingUp;
 
     FullDisks(LeaderTerm term, Roster roster) {
         this.term = term;
@@ -72,6 +73,9 @@ final class FullDisks {
     void generationEnded(DiskShortage shortage) {
         boolean hasRoom = roster.reports().keySet().stream().allMatch(node -> freeBytes(node) >= SOME_ROOM_BYTES);
         boolean lackedRoom = shortage == DiskShortage.RESERVE_REACHED || hasRoom;
+        if (lackedRoom) {
+            giveUpCatchingUp();
+        }
         if (lackedRoom && !isInPause() && !term.state().journal().filling().isEmpty()) {
             pausedUntil = term.loop().now().plus(PAUSE);
             unfinished().forEach(this::noteFailure);
@@ -96,6 +100,10 @@ final class FullDisks {
             return;
         }
         NodeId node = fullest.get();
+        if (freeBytes(node) < StateResources.LEAST_FREE_BESIDE_BUILDS
+                && roster.backfillBytesOfANode() > NOTABLE_BYTES) {
+            giveUpCatchingUp();
+        }
         waysBack.review(freeBytes(node), isInPause());
         nearlyFullSince = unfinished().stream().anyMatch(current -> nearlyFills(current, node))
                 ? nearlyFullSince.or(() -> Optional.of(term.loop().now()))
@@ -108,6 +116,23 @@ final class FullDisks {
                 .max(Comparator.comparingLong(current ->
                         Math.max(savedBytes(current, node), current.migration().reservedDiskBytes())))
                 .ifPresent(largest -> rollBack(largest, node));
+    }
+
+    /** No estimate has said that a catch-up fits. Its views are built again instead, which is judged first. */
+    private void giveUpCatchingUp() {
+        List<StoreId> behind = term.ledger().setAside().all().stream()
+                .flatMap(group -> group.round().stream())
+                .flatMap(round -> round.stores().stream())
+                .toList();
+        if (!behind.isEmpty() && !givingUp) {
+            givingUp = true;
+            var step = new Step.SetAsideStores(
+                    behind,
+                    SetAside.Cause.HEAVY_WRITE,
+                    "a disk is too full for it to catch up",
+                    term.loop().wallMillis());
+            term.afterwards(term.append(step), () -> givingUp = false);
+        }
     }
 
     private boolean keepsFailing(RunningMigration current) {

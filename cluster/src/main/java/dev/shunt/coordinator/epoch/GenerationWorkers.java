@@ -129,7 +129,7 @@ final class GenerationWorkers {
         return diskShortage;
     }
 
-    /** Has each member run an epoch. One that reports a failure ends the generation at once, as the others wait for it. */
+    /** Has each member run an epoch. One that fails and cannot abort it ends the generation at once, as the others wait for it. */
     void run(BiFunction<NodeId, ToWorker.Fence, ToWorker.RunEpoch> request, Consumer<List<ToWorker.EpochReport>> then) {
         var calls = new ArrayList<CompletableFuture<ToWorker.EpochReport>>();
         fences.forEach(
@@ -144,7 +144,7 @@ final class GenerationWorkers {
     }
 
     private void noteFailure(ToWorker.EpochReport report) {
-        report.failure().ifPresent(reported -> {
+        report.failure().filter(_ -> report.aborted().isEmpty()).ifPresent(reported -> {
             epochFailure = epochFailure.or(report::failure);
             fail(
                     switch (reported) {
@@ -175,6 +175,15 @@ final class GenerationWorkers {
     /** Appends a step that may find its work already done. Only an unknown outcome ends the generation. */
     void attempt(Step step) {
         proceed(term.append(step), step.getClass().getSimpleName(), _ -> {});
+    }
+
+    /** Goes on once some steps have been appended, unless one of them has ended the generation. */
+    void await(CompletableFuture<?> steps, Runnable then) {
+        proceed(steps, "a step", _ -> {
+            if (trouble().isEmpty()) {
+                then.run();
+            }
+        });
     }
 
     private <T> void proceed(CompletableFuture<T> future, String what, Consumer<T> then) {

@@ -129,7 +129,7 @@ final class MigrationBuild {
     }
 
     /** Safety: never once the ledger has it finished, or may come to by a checkpoint of this generation. A swap may then be logged at any time. */
-    private boolean mayMissEpochs() {
+    boolean mayMissEpochs() {
         return !filled && !atStart.progress().finished();
     }
 

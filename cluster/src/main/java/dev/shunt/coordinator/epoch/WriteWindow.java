@@ -167,20 +167,25 @@ public final class WriteWindow {
     /** The next one starts from the recorded checkpoint. */
     void generationEnded() {
         replayEnds = running.isEmpty() ? List.of(newest) : List.of(taken, newest);
-        while (!running.isEmpty()) {
+        takeBackTo(CommitPoint.START);
+        sinceCut = beingSaved.plus(sinceCut);
+        beingSaved = UnsavedWork.NONE;
+        endedWorkSeconds = 0;
+        replaying = true;
+        recovering = true;
+        canBeSaved = true;
+    }
+
+    /** The writes after this point have not been computed after all. What they cost says nothing about the next try. */
+    void takeBackTo(CommitPoint point) {
+        while (!running.isEmpty() && !point.covers(running.getLast().point)) {
             Write write = running.removeLast();
             runningRows.remove(write.size);
             waiting.addFirst(write);
             waitingRows.add(write.size);
         }
-        sinceCut = beingSaved.plus(sinceCut);
-        beingSaved = UnsavedWork.NONE;
-        taken = CommitPoint.START;
-        endedWorkSeconds = 0;
+        taken = point;
         runningWorkSeconds = 0;
-        replaying = true;
-        recovering = true;
-        canBeSaved = true;
     }
 
     /** @param isCold whether it is its generation's first, or brings a new dataflow */
@@ -268,11 +273,24 @@ public final class WriteWindow {
         return untried.tablesBetween(from, to, newest.covers(to) ? List.of() : onTheirWay, now);
     }
 
-    /** Where an epoch from this point should end: no write waits for an untried one behind it, nor in a replay for much younger ones. */
+    /** Where an epoch from this point should end: no write waits for an untried or a costly one behind it, nor in a replay for much younger ones. */
     Optional<CommitPoint> latestEndAfter(CommitPoint from) {
-        return Stream.concat(
-                        untried.endBefore(from).stream(), replayEnds.stream().filter(end -> !from.covers(end)))
+        return Stream.of(untried.endBefore(from).stream(), endBeforeACostlyWrite().stream(), replayEnds.stream())
+                .flatMap(ends -> ends)
+                .filter(end -> !from.covers(end))
                 .min(Comparator.naturalOrder());
+    }
+
+    /** Such a write overfills an epoch by itself. Those ahead of it may have waited for room already, for as long as it will take. */
+    private Optional<CommitPoint> endBeforeACostlyWrite() {
+        Optional<CommitPoint> end = Optional.empty();
+        for (Write write : waiting) {
+            if (secondsFor(write.size) > WindowFill.EPOCH_SECONDS) {
+                return end;
+            }
+            end = Optional.of(write.point);
+        }
+        return Optional.empty();
     }
 
     /** An epoch is full by its work, or by the memory that its rows take. */

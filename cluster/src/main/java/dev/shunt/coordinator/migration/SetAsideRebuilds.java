@@ -44,7 +44,7 @@ public final class SetAsideRebuilds {
 
     private static final Logger LOG = LoggerFactory.getLogger(SetAsideRebuilds.class);
     private static final String AUTHOR = "the cluster";
-    private static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
+    static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
     private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
     private static final Duration FIRST_PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
     private static final int MOST_DOUBLINGS = 6;
@@ -55,6 +55,7 @@ public final class SetAsideRebuilds {
     private final LeaderTerm term;
     private final SemanticsKeeper semantics;
     private final WindowSlack slack;
+    private final LongRounds longRounds;
     private final Function<ApplyRequest, CompletableFuture<ApplyReply>> apply;
     /** Each makes way only once, or frequent heavy writes would keep it from ending. */
     private final Set<Long> madeWay = new HashSet<>();
@@ -76,6 +77,7 @@ public final class SetAsideRebuilds {
             SemanticsKeeper semantics,
             Admissions admissions,
             Function<ApplyRequest, CompletableFuture<ApplyReply>> apply) {
+        longRounds = new LongRounds(term, admissions);
         slack = new WindowSlack(term, admissions);
         this.semantics = semantics;
         this.term = term;
@@ -85,7 +87,8 @@ public final class SetAsideRebuilds {
 
     public void review(boolean serving) {
         Journal journal = term.state().journal();
-        SetAsides setAside = term.ledger().setAside();
+        longRounds.review();
+        SetAsides setAside = term.ledger().setAside().lacking();
         long catchingUp = setAside.all().stream().filter(SetAside::isCatchingUp).count();
         if (catchingUp > 0 && catchingUp < wereCatchingUp) {
             attempts = 0;

@@ -12,6 +12,9 @@ import java.util.List;
 public record Shipment(List<Parcel> parcels, int busyLevel) {
     public static final int IDLE = Integer.MAX_VALUE;
 
+    /** Says that the epoch has failed on the sender. No round is for level 0, so this is the least that any node hears. */
+    public static final Shipment ABORT = new Shipment(List.of(), 0);
+
     public static Shipment merge(List<Shipment> shipments) {
         List<Parcel> parcels = new ArrayList<>();
         int busyLevel = IDLE;
@@ -21,6 +24,10 @@ public record Shipment(List<Parcel> parcels, int busyLevel) {
             busyLevel = Math.min(busyLevel, shipment.busyLevel);
         }
         return new Shipment(parcels, busyLevel);
+    }
+
+    public boolean aborts() {
+        return busyLevel == ABORT.busyLevel;
     }
 
     public Shipment withParcels(List<Parcel> others) {

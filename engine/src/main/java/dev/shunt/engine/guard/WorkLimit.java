@@ -10,12 +10,15 @@ import java.util.Optional;
  * @param ordinarySteps what each part of the dataflow may take for nothing
  * @param excessSteps what all parts together may take beyond that
  * @param allowanceMillis the time that all parts together may take, whatever explains it
+ * @param aborts present if all nodes take back the writes of an epoch that fails in some store. Otherwise that ends their engines
  */
 public record WorkLimit(
         long ordinarySteps,
         long excessSteps,
-        @Since(ALLOWANCE_LEVEL) Optional<Long> allowanceMillis) {
+        @Since(ALLOWANCE_LEVEL) Optional<Long> allowanceMillis,
+        @Since(ABORT_LEVEL) Optional<Boolean> aborts) {
     public static final int ALLOWANCE_LEVEL = 5;
+    public static final int ABORT_LEVEL = 6;
 
     /** The epoch must then be run again without the stores that took the time, before any other write shows. */
     public static final Duration ALLOWANCE = Duration.ofSeconds(7);
@@ -32,7 +35,7 @@ public record WorkLimit(
     private static final int STEPS_PER_WRITE = 4 * STEPS_PER_ENTRY;
 
     public WorkLimit(long ordinarySteps, long excessSteps) {
-        this(ordinarySteps, excessSteps, Optional.empty());
+        this(ordinarySteps, excessSteps, Optional.empty(), Optional.empty());
     }
 
     public static WorkLimit of(long rowsWritten, long excessEntries) {
@@ -41,6 +44,10 @@ public record WorkLimit(
     }
 
     public WorkLimit allowing(Optional<Duration> time) {
-        return new WorkLimit(ordinarySteps, excessSteps, time.map(Duration::toMillis));
+        return new WorkLimit(ordinarySteps, excessSteps, time.map(Duration::toMillis), aborts);
+    }
+
+    public WorkLimit aborting() {
+        return new WorkLimit(ordinarySteps, excessSteps, allowanceMillis, Optional.of(true));
     }
 }

@@ -1,6 +1,7 @@
 package dev.shunt.engine.program;
 
 import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.MissedChanges;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
@@ -57,6 +58,7 @@ public record Backfill(
         return nodes.stream()
                 .flatMap(node -> order.debtsOf(node.store().id()).map(debt -> {
                     var target = (StoreNode.Derived) node;
+                    boolean isBehind = BackfillOrder.missedBy(target.store()).isPresent();
                     List<Pass> passes = target.store().inputs().stream()
                             .filter(debt::includes)
                             .map(Pass::of)
@@ -70,8 +72,8 @@ public record Backfill(
                             passes,
                             debt.awaited(),
                             order.originsFor(target.store(), debt),
-                            false,
-                            FurtherColumns.of(target, byId));
+                            isBehind,
+                            FurtherColumns.of(target, byId).filter(_ -> !isBehind));
                 }))
                 .toList();
     }
@@ -122,6 +124,11 @@ public record Backfill(
     public CompiledFlow compile(StoreInput input, VectorCompiler compiler) {
         return further.map(own -> new CompiledFlow(own.narrowed(input), own.inputs(own.narrowed(input)), compiler))
                 .orElseGet(() -> new CompiledFlow(input, target.operator(), compiler));
+    }
+
+    /** Present if its store is a live one that is behind. */
+    public Optional<MissedChanges> missed() {
+        return BackfillOrder.missedBy(target.store());
     }
 
     public Pass passOf(StoreInput input) {

@@ -1,6 +1,7 @@
 package dev.shunt.engine.program;
 
 import dev.shunt.dataflow.Flow;
+import dev.shunt.dataflow.MissedChanges;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -57,7 +58,7 @@ final class BackfillOrder {
 
     /** As {@link Backfill#origins} has them. */
     Map<StoreId, StoreId> originsFor(Store.Derived store, Debt debt) {
-        if (!debt.id.equals(debts.get(store.id()).id)) {
+        if (!debt.id.equals(debts.get(store.id()).id) || missedBy(store).isPresent()) {
             return Map.of();
         }
         var origins = new HashMap<StoreId, Optional<StoreId>>();
@@ -112,6 +113,11 @@ final class BackfillOrder {
     }
 
     private void add(Store.Derived store) {
+        Optional<MissedChanges> missed = missedBy(store);
+        if (missed.isPresent()) {
+            debts.put(store.id(), debtOfARound(store, missed.get().round()));
+            return;
+        }
         Map<Boolean, List<StoreInput>> follow = store.inputs().stream()
                 .collect(Collectors.partitioningBy(
                         input -> input.fill().isPresent() && input.follows().orElse(false)));
@@ -123,6 +129,26 @@ final class BackfillOrder {
             sequel.awaited.add(debts.get(store.id()).id);
             sequels.put(store.id(), sequel);
         }
+    }
+
+    static Optional<MissedChanges> missedBy(Store.Derived store) {
+        return store.inputs().isEmpty()
+                ? Optional.empty()
+                : store.inputs().getFirst().missed();
+    }
+
+    /** It awaits only its own round. A source that is behind in another is read from an image. */
+    private Debt debtOfARound(Store.Derived store, int round) {
+        Set<StoreInput> held = store.inputs().stream()
+                .filter(input -> !(input.flow().source() instanceof Source.Unit))
+                .collect(Collectors.toSet());
+        Set<BackfillId> awaited = held.stream()
+                .flatMap(input -> input.flow().source().stores())
+                .flatMap(this::debtsOf)
+                .map(Debt::id)
+                .filter(id -> id.fill() == round)
+                .collect(Collectors.toSet());
+        return new Debt(new BackfillId(store.id().number(), round), Set.of(), held, awaited);
     }
 
     private Optional<Debt> debtFor(Store.Derived store, List<StoreInput> inputs) {

@@ -1,5 +1,6 @@
 package dev.shunt.engine.shard;
 
+import dev.shunt.dataflow.MissedChanges;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.build.BackfillStart;
 import dev.shunt.engine.build.BuiltRuns;
@@ -24,6 +25,7 @@ import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -40,6 +42,8 @@ import java.util.stream.Stream;
  *
  * <p>A store <em>falls behind</em> if an epoch's writes would be too much for it. Its inputs get no more changes, and a second snapshot keeps
  * their sources as they last saw them. Once what ran has been attached, it waits again, for a {@linkplain Backfill#catchUp catch-up} from there.
+ *
+ * <p>The backfill of a live store that is behind is a catch-up from the start. Its dataflow names the {@linkplain MissedChanges images} that it goes from, and perhaps to.
  */
 public final class ShardBackfill {
     public enum Phase {
@@ -84,16 +88,24 @@ public final class ShardBackfill {
     private List<ScanPoint> points;
 
     /** @param newCohort its {@link BackfillStart#cohort}, unless the state knows it already */
-    ShardBackfill(Backfill backfill, ShardState state, long newCohort) {
+    ShardBackfill(Backfill backfill, ShardState state, long newCohort, Program program) {
         this.backfill = backfill;
         this.state = state;
         buffer = new Space(backfill.store(), BUFFER + backfill.id().fill());
         planned = backfill;
         state.note(home(backfill.id())).ifPresentOrElse(this::restore, () -> {
-            cohort = newCohort;
-            heldStores().forEach(store -> state.put(before(store), state.traces(Space.of(store))));
+            cohort = backfill.missed().map(missed -> (long) missed.round()).orElse(newCohort);
+            heldStores().forEach(store -> state.put(before(store), source(store, MissedChanges::before, program)));
             startAnew();
         });
+    }
+
+    /** A source as it stands, or the image that takes its place. */
+    private Map<String, Trace> source(
+            StoreId store, BiFunction<MissedChanges, StoreId, StoreId> image, Program program) {
+        return planned.missed()
+                .map(missed -> program.node(store).operator().adopt(state.traces(Space.of(image.apply(missed, store)))))
+                .orElseGet(() -> state.traces(Space.of(store)));
     }
 
     private void startAnew() {
@@ -185,6 +197,11 @@ public final class ShardBackfill {
         return phase != Phase.WAITING && !behind;
     }
 
+    /** Whether it has come to where its sources' images stand, or will, and is to go no further. */
+    boolean stopsAtImages() {
+        return planned.missed().flatMap(MissedChanges::until).isPresent();
+    }
+
     /** Comes before an epoch's writes. The backfills below it must fall behind in the same epoch. */
     void fallBehind() {
         if (phase == Phase.ATTACHED) {
@@ -242,7 +259,7 @@ public final class ShardBackfill {
             forkAnew(program);
         }
         if (phase == Phase.WAITING) {
-            snapshotStores().forEach(store -> state.put(snapshot(store), state.traces(Space.of(store))));
+            snapshotStores().forEach(store -> state.put(snapshot(store), source(store, MissedChanges::after, program)));
         }
         phase = Phase.RUNNING;
         return new ShardSnapshot(
@@ -281,11 +298,11 @@ public final class ShardBackfill {
     }
 
     /** Takes an epoch's changes of the inputs that it owes, and returns the ones that the store is to apply now. */
-    Map<String, Trace> admit(Map<String, Trace> changes, WorkContext work) {
+    Map<String, Trace> admit(Map<String, Trace> changes, EpochWrites puts, WorkContext work) {
         if (changes.isEmpty() || phase == Phase.ATTACHED) {
             return changes;
         }
-        state.put(buffer, StoreOperator.sum(state.traces(buffer), changes, work));
+        puts.put(buffer, StoreOperator.sum(state.traces(buffer), changes, work), 0);
         return Map.of();
     }
 

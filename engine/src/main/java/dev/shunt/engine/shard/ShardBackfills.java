@@ -40,6 +40,7 @@ public final class ShardBackfills {
         backfills.clear();
         byStore.clear();
         long cohort = program.backfills().stream()
+                .filter(backfill -> backfill.missed().isEmpty())
                 .map(Backfill::id)
                 .filter(id -> state.note(ShardBackfill.home(id)).isEmpty())
                 .mapToLong(BackfillId::number)
@@ -47,7 +48,8 @@ public final class ShardBackfills {
                 .orElse(0);
         var wanted = new HashSet<Space>();
         for (Backfill backfill : program.backfills()) {
-            ShardBackfill own = known.computeIfAbsent(backfill.id(), _ -> new ShardBackfill(backfill, state, cohort));
+            ShardBackfill own =
+                    known.computeIfAbsent(backfill.id(), _ -> new ShardBackfill(backfill, state, cohort, program));
             own.recompiled(backfill);
             backfills.put(backfill.id(), own);
             byStore.computeIfAbsent(backfill.store(), _ -> new ArrayList<>()).add(own);
@@ -103,6 +105,7 @@ public final class ShardBackfills {
 
     /** Whether the inputs that a backfill owes are to be given their changes. */
     boolean wantsChanges(BackfillId id) {
-        return backfills.get(id).takesChanges();
+        ShardBackfill own = backfills.get(id);
+        return own.takesChanges() && !own.stopsAtImages();
     }
 }

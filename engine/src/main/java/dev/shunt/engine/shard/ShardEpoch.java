@@ -40,6 +40,7 @@ public final class ShardEpoch {
     private final ShardBackfills backfills;
     private final ShardGuard guard;
     private final Outgoing outgoing;
+    private final EpochWrites puts;
     private final Map<Integer, Long> writtenBefore;
 
     /** By the store's index. */
@@ -67,6 +68,7 @@ public final class ShardEpoch {
         this.backfills = backfills;
         this.guard = guard;
         this.writtenBefore = writtenBefore;
+        puts = new EpochWrites(shard);
         outgoing = new Outgoing(shard.id, shard.router, guard, program.sizes());
     }
 
@@ -122,7 +124,7 @@ public final class ShardEpoch {
         guard.arriving(node.store().id());
         Map<String, Trace> additions = addUp(pieces, Optional.empty(), work);
         for (ShardBackfill backfill : backfills.of(node)) {
-            backfill.admit(addUp(pieces, Optional.of(backfill.id()), work), work)
+            backfill.admit(addUp(pieces, Optional.of(backfill.id()), work), puts, work)
                     .forEach((part, rows) -> additions.merge(part, rows, (live, owed) -> live.plus(owed, work)));
         }
         additions.values().removeIf(trace -> trace.runs().isEmpty());
@@ -183,8 +185,7 @@ public final class ShardEpoch {
                 made.add(rows);
             }
         }
-        shard.state.put(node.space(), update.after());
-        shard.countWritten(node.store().id().number(), rowsIn(additions));
+        puts.put(node.space(), update.after(), rowsIn(additions));
         if (made.size() > 0) {
             changes.put(node.index(), made);
             busyLevels.or(node.readers().levels());
@@ -286,6 +287,13 @@ public final class ShardEpoch {
         busy.or(outgoing.levels());
         int busyLevel = busy.nextSetBit(level);
         return outgoing.ship(level, busyLevel < 0 ? Shipment.IDLE : busyLevel);
+    }
+
+    /** Ends it as if it had had no writes. */
+    public ShardReport abort() {
+        puts.takeBack();
+        rowsChanged = 0;
+        return end();
     }
 
     public ShardReport end() {

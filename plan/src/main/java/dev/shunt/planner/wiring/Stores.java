@@ -1,6 +1,7 @@
 package dev.shunt.planner.wiring;
 
 import dev.shunt.dataflow.Accumulator;
+import dev.shunt.dataflow.MissedChanges;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
@@ -51,6 +52,15 @@ public final class Stores {
                 new Store.Table(id, table.keyColumns(), table.missingValues(), Optional.of(origin.id()));
             case Store.Derived derived -> like(derived, id, List.of(), Optional.of(origin.id()));
         };
+    }
+
+    /** The same store while it is behind. */
+    public static Store owed(Store.Derived store, MissedChanges missed) {
+        List<StoreInput> inputs =
+                store.inputs().stream().map(input -> input.owed(missed)).toList();
+        return store instanceof Store.Output output
+                ? output.with(output.id(), inputs)
+                : like(store, store.id(), inputs, store.forkOf());
     }
 
     public static Store.Groups withAccumulators(Store.Groups model, List<Accumulator> accumulators) {
