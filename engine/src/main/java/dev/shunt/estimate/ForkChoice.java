@@ -8,7 +8,6 @@ import dev.shunt.planner.reuse.Label;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.function.DoubleUnaryOperator;
 import java.util.stream.Collectors;
@@ -40,9 +39,16 @@ public record ForkChoice(Set<Identity> builtAnew, double secondsSaved) {
 
     static ForkChoice of(Plan plan, WorkCount count, DoubleUnaryOperator secondsOfSteps) {
         Scope scope = count.scope();
-        Map<StoreId, Label> labels = plan.next().labels().stream()
+        var labels = new HashMap<StoreId, Label>();
+        plan.next().labels().stream()
                 .filter(label -> !label.columns().isEmpty())
-                .collect(Collectors.toMap(Label::store, label -> label));
+                .forEach(label -> labels.put(label.store(), label));
+        // A fork that is made only to gain columns is judged in the name of the wider store.
+        for (Store store : plan.transition().stores()) {
+            if (store instanceof Store.Derived wider && labels.containsKey(wider.id())) {
+                wider.widenedFrom().ifPresent(fork -> labels.putIfAbsent(fork, labels.get(wider.id())));
+            }
+        }
         List<StoreId> forks = scope.added().keySet().stream()
                 .filter(store -> isFork(store, scope))
                 .toList();

@@ -72,6 +72,7 @@ class RandomCarriedColumnsTest {
                         "a Index gains columns",
                         "a store gains columns again",
                         "a widened store is forked",
+                        "a fork gains columns",
                         "columns are gained with failovers",
                         "columns are gained while falling behind",
                         "a run is kept");

@@ -188,7 +188,9 @@ final class Alignment {
     }
 
     private boolean matchesAny(List<Edge> models, Edge edge) {
-        return models.stream().anyMatch(model -> Difference.readSameStores(model, edge, reuse));
+        return models.stream()
+                .anyMatch(model ->
+                        Difference.readSameStores(model, edge, reuse) || Difference.readSameStores(edge, model, reuse));
     }
 
     private static boolean keepsColumns(Edge edge, Edge restated) {

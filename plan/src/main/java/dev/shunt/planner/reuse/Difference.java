@@ -26,7 +26,7 @@ import java.util.stream.Stream;
 /**
  * One new edge minus an old one that reads the same stores, or what they are forks of.
  *
- * @param moved the old edge, on the new one's stores
+ * @param moved the old edge, on the new one's stores, or on the narrower ones of those that gain columns
  * @param corrections what must be added to {@code moved} to give the new edge. They pass only the rows that differ
  */
 record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
@@ -39,6 +39,9 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
             return new Proof.Unproven<>("its rows are repeated another number of times");
         }
         Edge moved = LookupTree.trimmed(old);
+        Edge fromTheStart = reuse.wider().anyIn(live.input())
+                ? moved
+                : LookupTree.trimmed(reuse.wider().overNarrower(moved));
         if (looksUpReplacement(moved, wanted, reuse)) {
             return new Proof.Unproven<>(Patch.OTHER_INPUTS);
         }
@@ -72,7 +75,7 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
                 + distance(old.filter(), edge.filter())
                 + distance(condition(old), condition(edge));
         if (Prover.equivalent(condition(old), condition(edge))) {
-            return new Proof.Proven<>(new Difference(live, moved, rowByRow(old, edge, changes), distance));
+            return new Proof.Proven<>(new Difference(live, fromTheStart, rowByRow(old, edge, changes), distance));
         }
         if (!changes.isEmpty()) {
             return new Proof.Unproven<>("a join's condition changes in the same edit as a column");
@@ -84,7 +87,7 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
         Edge refiltered = edge.withInput(moved.input());
         var corrections = new ArrayList<>(rowByRow(moved, refiltered, changes));
         corrections.addAll(rematched(refiltered, edge));
-        return new Proof.Proven<>(new Difference(live, moved, corrections, distance));
+        return new Proof.Proven<>(new Difference(live, fromTheStart, corrections, distance));
     }
 
     boolean isEmpty() {
@@ -97,10 +100,10 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
             return old.input()
                     .root()
                     .map(reuse::original)
-                    .equals(edge.input().root().map(reuse::original));
+                    .equals(edge.input().root().map(reuse.asReadBy(old)));
         }
         return edge.input()
-                .map(reuse::original, _ -> Expression.TRUE)
+                .map(reuse.asReadBy(old), _ -> Expression.TRUE)
                 .equals(old.input().map(reuse::original, _ -> Expression.TRUE));
     }
 

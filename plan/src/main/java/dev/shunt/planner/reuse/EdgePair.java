@@ -11,7 +11,7 @@ import java.util.List;
 /**
  * An old edge and a new one, written over the same stores and lookups so that they can be compared column by column.
  *
- * <p>Safety: the old one is moved only from a store onto its fork, which starts equal to it.
+ * <p>Safety: the old one is moved only from a store onto its fork, which starts equal to it, or onto a {@linkplain WiderStores wider one}.
  *
  * @param lookupsApart how many lookups only one of the two has
  */
@@ -21,11 +21,17 @@ record EdgePair(Edge old, Edge next, int lookupsApart) {
         if (next.input().root().isEmpty()) {
             return new EdgePair(old.withInput(next.input().map(id -> id, _ -> Difference.condition(old))), next, 0);
         }
-        List<Edge> both = LookupTree.united(List.of(ontoForks(old, next.input(), reuse), next));
+        List<Edge> both = LookupTree.united(List.of(ontoSuccessors(old, next.input(), reuse), next));
         int apart = 2 * both.getFirst().input().lookups().size()
                 - old.input().lookups().size()
                 - next.input().lookups().size();
         return new EdgePair(both.getFirst(), both.getLast(), apart);
+    }
+
+    /** Only a scan reads a stack, so the columns of a join stay as they are. */
+    private static Edge ontoSuccessors(Edge old, Input other, ReuseState reuse) {
+        Edge moved = ontoForks(old, other, reuse);
+        return reuse.wider().anyIn(old.input()) ? moved : reuse.wider().renumbered(moved);
     }
 
     /** Each lookup goes to the store in which the other input makes it, if that does. */
@@ -36,7 +42,7 @@ record EdgePair(Edge old, Edge next, int lookupsApart) {
         for (Lookup own : old.input().lookups()) {
             Lookup lookup = own.hostedOn(sides.get(own.host()));
             sides.add(tree.add(other.lookups().stream()
-                    .filter(each -> each.map(reuse::original, key -> key)
+                    .filter(each -> each.map(reuse.asReadBy(old), key -> key)
                             .withWidestKey()
                             .equals(lookup.withWidestKey()))
                     .findFirst()

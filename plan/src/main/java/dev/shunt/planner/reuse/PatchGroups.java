@@ -54,8 +54,9 @@ final class PatchGroups implements ReuseRule<WantedGroups> {
     private static boolean followsFork(Store.Groups store, int column, WantedGroups wanted) {
         return wanted.edges().get(column).stream()
                         .flatMap(edge -> edge.input().lookups().stream())
-                        .anyMatch(lookup ->
-                                !wanted.reuse().original(lookup.store()).equals(lookup.store()))
+                        .anyMatch(lookup -> !wanted.reuse()
+                                .ancestor(lookup.store())
+                                .equals(wanted.reuse().wider().orNarrower(lookup.store())))
                 && store.accumulators().stream()
                         .filter(each -> wanted.reuse().live().inUse().contains(new Part(store.id(), each.id())))
                         .anyMatch(each ->

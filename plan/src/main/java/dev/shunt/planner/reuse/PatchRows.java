@@ -18,7 +18,16 @@ import java.util.stream.Stream;
  */
 final class PatchRows implements ReuseRule<WantedRows> {
     /** {@code edges} give every column of {@code store}, in its order. */
-    private record Match(Store.Derived store, List<Integer> positions, List<Edge> edges, Patch patch) {}
+    record Match(Store.Derived store, List<Integer> positions, List<Edge> edges, Patch patch) {
+        PlacedStore fork(WantedRows wanted) {
+            return wanted.fork(
+                    store,
+                    positions,
+                    store instanceof Store.Check ? Method.RECHECK : Method.PATCH,
+                    patch.edges(),
+                    edges);
+        }
+    }
 
     private static final Comparator<Match> NEAREST_FIRST = Comparator.comparingInt(match -> match.patch.distance());
     private static final int CONSTANT_ROWS_COMPARED = 8;
@@ -40,15 +49,14 @@ final class PatchRows implements ReuseRule<WantedRows> {
         ReuseState reuse = wanted.reuse();
         Store.Derived store = match.store;
         if (!match.patch.isEmpty() || !reuse.claim(store.id())) {
-            Method method = store instanceof Store.Check ? Method.RECHECK : Method.PATCH;
-            return wanted.fork(store, match.positions, method, match.patch.edges(), match.edges);
+            return match.fork(wanted);
         }
         reuse.keep(Part.whole(store.id()), match.edges);
         reuse.put(store, wanted.label(store.id(), match.positions));
         return new PlacedStore(store.id(), match.positions);
     }
 
-    private static Proof<Match> match(WantedRows wanted, Store.Derived store) {
+    static Proof<Match> match(WantedRows wanted, Store.Derived store) {
         ReuseState reuse = wanted.reuse();
         Alignment.Sides aligned = Alignment.of(
                 reuse.circuit().edgesInto(Part.whole(store.id())),

@@ -121,8 +121,8 @@ record Predecessors(Design design, List<Edge> edges, ReuseState reuse) {
         while (!open.isEmpty()) {
             for (StoreId input : open.remove().input().stores()) {
                 Store store = reuse.circuit().store(input);
-                if (store instanceof Store.Table || reuse.livesOn(reuse.original(input))) {
-                    found.put(new Sources.Source.Known(reuse.original(input)), 1.0);
+                if (store instanceof Store.Table || reuse.livesOn(reuse.ancestor(input))) {
+                    found.put(new Sources.Source.Known(reuse.ancestor(input)), 1.0);
                 } else if (seen.add(input)) {
                     open.addAll(reuse.circuit().edgesInto(Part.first(store)));
                 }

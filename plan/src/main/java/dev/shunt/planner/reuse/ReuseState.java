@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.IntSupplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /** The live state, with all that has been decided so far. */
@@ -33,6 +34,7 @@ final class ReuseState {
     private final int featureLevel;
     private final IntSupplier numbers;
     private final ColumnTracer tracer;
+    private final WiderStores wider = new WiderStores();
     private final Set<StoreId> forked = new HashSet<>();
     /** Live parts have their live edges, and new parts those that they will have after the swap. */
     private final Circuit circuit;
@@ -114,6 +116,23 @@ final class ReuseState {
                 : id;
     }
 
+    WiderStores wider() {
+        return wider;
+    }
+
+    /** The live store that this one stands for, be it through a fork, more columns or both. Or else itself. */
+    StoreId ancestor(StoreId id) {
+        return original(wider.orNarrower(id));
+    }
+
+    /**
+     * Gives for each store of a new edge the one that an old edge may read in its place. An old edge that has been restated over a wider
+     * store has that store's columns already.
+     */
+    UnaryOperator<StoreId> asReadBy(Edge old) {
+        return wider.anyIn(old.input()) ? this::original : this::ancestor;
+    }
+
     /** Whether the edges depend on the store, before or after the swap, so that they cannot also feed it. */
     boolean comesAfter(List<Edge> edges, StoreId store) {
         var seen = new HashSet<StoreId>();
@@ -123,6 +142,7 @@ final class ReuseState {
             StoreId next = open.remove();
             if (seen.add(next)) {
                 open.add(original(next));
+                wider.narrowerOf(next).ifPresent(open::add);
                 for (Part part : Part.of(circuit.store(next))) {
                     List<Edge> during =
                             steps.containsKey(part) ? steps.get(part).during() : List.of();
@@ -146,7 +166,7 @@ final class ReuseState {
         }
         return edges.stream()
                 .map(edge ->
-                        edge.input().storesOfRows().stream().map(this::original).toList())
+                        edge.input().storesOfRows().stream().map(this::ancestor).toList())
                 .distinct()
                 .flatMap(input -> live.fedBy(input).stream())
                 .filter(store -> Stores.sameShape(store, design.shape()))

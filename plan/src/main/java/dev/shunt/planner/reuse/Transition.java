@@ -125,7 +125,7 @@ public final class Transition {
         }
         var wanted = new HashSet<>(kept);
         live.copies().stored().stores().forEach(store -> wanted.addAll(Part.of(store)));
-        Set<Part> running = meanwhile.upstreamOf(wanted);
+        Set<Part> running = withNarrower(wanted, meanwhile);
         steps = withCopies(
                 reuse.steps().values().stream()
                         .filter(step -> running.contains(step.part()))
@@ -144,6 +144,18 @@ public final class Transition {
                 circuit.readBy(readers.values().stream().flatMap(List::stream).toList());
         checks.forEach(check -> roots.add(Part.whole(check)));
         return roots;
+    }
+
+    /** The parts that must be kept fresh for these, with the forks that are made only to gain columns. */
+    private static Set<Part> withNarrower(Set<Part> parts, RoutedCircuit circuit) {
+        Set<Part> running = circuit.upstreamOf(parts);
+        var all = new HashSet<>(running);
+        for (Part part : running) {
+            if (circuit.circuit().store(part.store()) instanceof Store.Derived store) {
+                store.widenedFrom().map(Part::whole).ifPresent(all::add);
+            }
+        }
+        return all.size() == running.size() ? running : withNarrower(all, circuit);
     }
 
     private Set<StoreId> neededOnlyBy(Set<String> views) {

@@ -22,9 +22,25 @@ import java.util.stream.IntStream;
  *
  * @param edges over real stores
  */
-record WantedRows(RowDesign design, List<Edge> edges, ReuseState reuse) {
-    List<RowDesign.Column> columns() {
-        return design.columns();
+record WantedRows(RowDesign design, List<RowDesign.Column> columns, List<Edge> edges, ReuseState reuse) {
+    WantedRows(RowDesign design, List<Edge> edges, ReuseState reuse) {
+        this(design, design.columns(), edges, reuse);
+    }
+
+    /** The same rows with some of the columns, which begin with the design's fixed ones. */
+    WantedRows only(List<Integer> some) {
+        return new WantedRows(
+                design,
+                some.stream().map(columns::get).toList(),
+                edgesGiving(some).stream().map(LookupTree::trimmed).toList(),
+                reuse);
+    }
+
+    private List<Edge> edgesGiving(List<Integer> some) {
+        return edges.stream()
+                .map(edge ->
+                        edge.withColumns(some.stream().map(edge.columns()::get).toList()))
+                .toList();
     }
 
     /**
@@ -60,9 +76,13 @@ record WantedRows(RowDesign design, List<Edge> edges, ReuseState reuse) {
      * @param isSame whether a column is known to be computed as that in a place is
      */
     Optional<List<Integer>> positionsAmong(List<Edge> before, BiPredicate<Integer, Integer> isSame) {
+        return Optional.of(placesAmong(before, isSame)).filter(places -> !places.contains(Pairing.NONE));
+    }
+
+    /** The same, with {@link Pairing#NONE} for those. */
+    List<Integer> placesAmong(List<Edge> before, BiPredicate<Integer, Integer> isSame) {
         int fixed = design.fixedWidth();
-        Pairing pairing =
-                Pairing.of(columns().size(), before.getFirst().columns().size(), (column, place) -> {
+        return Pairing.of(columns().size(), before.getFirst().columns().size(), (column, place) -> {
                     if (column < fixed || place < fixed) {
                         return column.equals(place) ? 1 : -1;
                     }
@@ -71,8 +91,8 @@ record WantedRows(RowDesign design, List<Edge> edges, ReuseState reuse) {
                     }
                     double similarity = reuse.similarity(before, place, edges, column);
                     return similarity > 0 ? similarity : -1;
-                });
-        return Optional.of(pairing.places()).filter(_ -> pairing.isComplete());
+                })
+                .places();
     }
 
     /** {@code during} turn a fork of the live store into the sum of {@code after}. */
@@ -98,13 +118,9 @@ record WantedRows(RowDesign design, List<Edge> edges, ReuseState reuse) {
         reuse.put(
                 Stores.widened(Stores.like(design.shape(), id, List.of(), Optional.empty()), widening),
                 label(id, positions));
-        List<Integer> inOrder = IntStream.range(0, positions.size())
+        List<Edge> arranged = edgesGiving(IntStream.range(0, positions.size())
                 .mapToObj(positions::indexOf)
-                .toList();
-        List<Edge> arranged = edges.stream()
-                .map(edge -> edge.withColumns(
-                        inOrder.stream().map(edge.columns()::get).toList()))
-                .toList();
+                .toList());
         reuse.add(
                 new BuildStep(
                         Part.whole(id),

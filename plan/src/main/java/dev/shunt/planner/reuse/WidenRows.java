@@ -1,8 +1,14 @@
 package dev.shunt.planner.reuse;
 
 import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.Widening;
+import dev.shunt.dataflow.WindowStack;
+import dev.shunt.expression.Expressions;
+import dev.shunt.planner.layout.Pairing;
 import dev.shunt.planner.layout.RowDesign;
+import dev.shunt.planner.reuse.BuildStep.Method;
+import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import java.util.ArrayList;
@@ -10,73 +16,154 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntUnaryOperator;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
 /**
- * Takes the runs of a live index or ranking that has the wanted rows, and adds the columns that it lacks.
+ * Adds columns to a live index or ranking. If its rows change too, a fork of it is patched first, and that gains the columns.
+ * Where its first few columns decide the new ones, as a key does, its runs stay. Otherwise all columns are stored again.
  *
- * <p>Safety: equal identities mean equal contents, so at every point the live store has the wanted rows without the new columns. Its
- * first few columns decide those, as a key does, so each stored row is told its values by these alone.
+ * <p>Safety: the narrower store has the wanted rows without the new columns, by its identity or by its {@link Patch}. So each stored row can
+ * be told its values by the deciding columns alone. For its readers, see {@link WiderStores}.
  */
 final class WidenRows implements ReuseRule<WantedRows> {
-    /** @param positions of each of the design's columns. The live store's come first */
-    private record Match(Store.Derived store, int width, List<Integer> positions, int decidingWidth) {}
+    /**
+     * @param positions of each of the design's columns. Those of the live store come first
+     * @param narrower gives the store that has the wanted rows
+     */
+    private record Match(
+            Store.Derived live,
+            int width,
+            List<Integer> positions,
+            OptionalInt decidingWidth,
+            Supplier<StoreId> narrower) {}
 
     @Override
     public Proof<Candidate> consider(WantedRows wanted) {
-        return Proof.of(
-                        wanted.reuse().live().holdingRowsOf(wanted.design()).stream()
-                                .filter(label -> wanted.reuse().mayWiden(wanted.design(), label))
-                                .flatMap(label -> match(wanted, label).stream())
-                                .max(Comparator.comparingInt(Match::width)),
-                        "no live store has its rows, with a key that decides the new columns")
+        Optional<Match> same = wanted.reuse().live().holdingRowsOf(wanted.design()).stream()
+                .filter(label -> wanted.reuse().mayWiden(wanted.design(), label))
+                .flatMap(label -> withTheSameRows(wanted, label).stream())
+                .max(Comparator.comparing((Match match) -> match.decidingWidth.isPresent())
+                        .thenComparingInt(Match::width));
+        return Proof.of(same.or(() -> withOtherRows(wanted)), "no live store has its rows and some of its columns")
                 .map(match -> () -> place(wanted, match));
     }
 
     private static PlacedStore place(WantedRows wanted, Match match) {
-        int firstWidth = match.store.firstWidth(match.width);
-        var origin = new Widening.Origin(match.store.id(), match.width, match.decidingWidth);
-        return wanted.create(
-                Optional.of(new Widening(firstWidth, Optional.of(origin))),
+        ReuseState reuse = wanted.reuse();
+        StoreId narrower = match.narrower.get();
+        Optional<Widening> widening = match.decidingWidth.stream()
+                .mapToObj(deciding -> new Widening(
+                        match.live.firstWidth(match.width),
+                        Optional.of(new Widening.Origin(narrower, match.width, deciding))))
+                .findFirst();
+        PlacedStore placed = wanted.create(
+                widening,
                 match.positions,
-                BuildStep.Method.ADD_COLUMNS,
+                widening.isPresent() ? Method.ADD_COLUMNS : Method.WIDEN,
                 wanted.columns().get(match.positions.indexOf(match.width)).view());
+        int added = match.positions.size() - match.width;
+        if (match.live instanceof Store.Ranking old && old.stack().isPresent()) {
+            var wider = (Store.Ranking) reuse.circuit().store(placed.store());
+            reuse.circuit().put(wider.withStack(shifted(old.stack().get(), match.width, added)));
+        }
+        reuse.wider().add(placed.store(), narrower, match.width, added);
+        return placed;
     }
 
-    /** A store that holds a column which nothing reads any more is built again, and so sheds it. */
-    private static Optional<Match> match(WantedRows wanted, Label label) {
-        RowDesign design = wanted.design();
-        Store.Derived store = wanted.reuse().live().store(label);
-        if (!Stores.sameShape(store, design.shape())
-                || (store instanceof Store.Ranking ranking
-                        && !ranking.appendedSortValues().isEmpty())) {
-            return Optional.empty();
+    /** As a fork does, it starts with the calls of the live store, which that store's readers name. */
+    private static WindowStack shifted(WindowStack stack, int width, int added) {
+        IntUnaryOperator shift = column -> column < width ? column : column + added;
+        return new WindowStack(stack.calls().stream()
+                .map(call -> call.at(call.column() + added).rewrite(each -> Expressions.remap(each, shift)))
+                .toList());
+    }
+
+    private static Optional<Match> withTheSameRows(WantedRows wanted, Label label) {
+        List<Integer> places = IntStream.range(0, wanted.columns().size())
+                .mapToObj(column -> column < wanted.design().fixedWidth()
+                        ? column
+                        : label.find(wanted.columns().get(column).id()).orElse(Pairing.NONE))
+                .toList();
+        return match(wanted, wanted.reuse().live().store(label), places, label::store);
+    }
+
+    /** Were all columns stored again anyway, the fork would only add work. */
+    private static Optional<Match> withOtherRows(WantedRows wanted) {
+        ReuseState reuse = wanted.reuse();
+        for (Store.Derived store : wanted.predecessors().all()) {
+            List<Edge> before = reuse.circuit().edgesInto(Part.whole(store.id()));
+            if (before.getFirst().columns().size() >= wanted.columns().size()
+                    || !reuse.mayWiden(wanted.design(), reuse.live().labels().get(store.id()))) {
+                continue;
+            }
+            List<Integer> likely = wanted.placesAmong(before, (_, _) -> false);
+            List<Integer> old = IntStream.range(0, likely.size())
+                    .filter(column -> likely.get(column) != Pairing.NONE)
+                    .boxed()
+                    .toList();
+            WantedRows narrow = wanted.only(old);
+            Optional<Match> found = PatchRows.match(narrow, store)
+                    .toOptional()
+                    .flatMap(patch -> match(
+                            wanted,
+                            store,
+                            IntStream.range(0, likely.size())
+                                    .mapToObj(column -> old.contains(column)
+                                            ? patch.positions().get(old.indexOf(column))
+                                            : Pairing.NONE)
+                                    .toList(),
+                            () -> patch.patch().isEmpty()
+                                    ? store.id()
+                                    : patch.fork(narrow).store()))
+                    .filter(match -> match.decidingWidth.isPresent());
+            if (found.isPresent()) {
+                return found;
+            }
         }
+        return Optional.empty();
+    }
+
+    /**
+     * Empty if the live store holds a column that nothing reads any more. It is then built again, and so sheds that.
+     *
+     * @param places for each column its position in the live store, or {@link Pairing#NONE}
+     */
+    private static Optional<Match> match(
+            WantedRows wanted, Store.Derived live, List<Integer> places, Supplier<StoreId> narrower) {
         int width = wanted.reuse()
                 .circuit()
-                .edgesInto(Part.whole(store.id()))
+                .edgesInto(Part.whole(live.id()))
                 .getFirst()
                 .columns()
                 .size();
         var positions = new ArrayList<Integer>();
         int wider = width;
-        for (RowDesign.Column column : wanted.columns()) {
-            OptionalInt live =
-                    positions.size() < design.fixedWidth() ? OptionalInt.of(positions.size()) : label.find(column.id());
-            positions.add(live.isPresent() ? live.getAsInt() : wider++);
+        for (int place : places) {
+            positions.add(place == Pairing.NONE ? wider++ : place);
         }
-        if (wider == width
+        if (live instanceof Store.Check
+                || !Stores.sameShape(live, wanted.design().shape())
+                || wider == width
                 || positions.size() != wider
                 || positions.stream().distinct().count() != wider) {
             return Optional.empty();
         }
-        List<Integer> inOrder =
-                IntStream.range(0, wider).mapToObj(positions::indexOf).toList();
-        // If it took all the old columns to tell a row, as much would be shuffled as for a build.
+        boolean endsInSortValues = live instanceof Store.Ranking ranking
+                && !ranking.appendedSortValues().isEmpty();
+        OptionalInt deciding =
+                endsInSortValues ? OptionalInt.empty() : decidingWidth(wanted.design(), positions, width);
+        return Optional.of(new Match(live, width, List.copyOf(positions), deciding, narrower));
+    }
+
+    /** Empty also if it takes all the old columns, as then as much would be shuffled as for a build. */
+    private static OptionalInt decidingWidth(RowDesign design, List<Integer> positions, int width) {
+        List<Integer> inOrder = IntStream.range(0, positions.size())
+                .mapToObj(positions::indexOf)
+                .toList();
         return IntStream.range(Math.max(1, design.fixedWidth()), width)
-                .filter(deciding ->
-                        design.decides(inOrder.subList(0, deciding), inOrder.subList(width, inOrder.size())))
-                .mapToObj(deciding -> new Match(store, width, List.copyOf(positions), deciding))
+                .filter(count -> design.decides(inOrder.subList(0, count), inOrder.subList(width, inOrder.size())))
                 .findFirst();
     }
 }
