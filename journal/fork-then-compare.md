@@ -42,6 +42,20 @@ Only equal counts of sources are now believed. Sets of sources did worse than co
 
 Not built: letting an edited store inherit its predecessor's outline. All below would then look as it does after a new filter. But identities would depend on history, and the last release would not read them alike.
 
+### Guesses that were wrong
+We had blamed other widths for most of what is left. But `abs(amount)` for `amount`, which changes no width, also built 9 to 18 stores. A list of each store that was built, beside those that its view lost, showed the causes.
+The counts are for 33 edits of 11 kinds in three graphs of 48 views, and of unedited views only. Each line includes those above it.
+
+| | Built from nothing | Forked or widened, with a scan | Forked, without |
+|---|--:|--:|--:|
+| With [further columns](further-columns.md) | 617 | 428 | 5,037 |
+| Readers of a wider store are patched | 594 | 463 | 5,049 |
+| A window on a stack is known by the stack's store, and a sort key's precision is no part of a ranking's shape | 538 | 448 | 5,110 |
+| Columns that a live join equates count as alike (`EquatedColumns`), and the shortest ranking no longer passes for the nearest | 336 | 434 | 5,340 |
+| A join that hangs on the key of another is tried on both its sides | 300 | 397 | 5,397 |
+
+The pairs in one line were not counted apart. All five come from one thing: a formula changes every hash below it, and so which of two equal columns stands for both.
+
 ## Where forking and building cross
 `ForkBenchmark` moves a share of 400,000 rows to other groups, above more groups and a ranking. It is one run in memory on a busy machine, without replicas, which favours building.
 

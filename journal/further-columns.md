@@ -26,6 +26,10 @@ Only the last was built. The others' figures are counted from the sizes of `rive
   It counts that both have the same rows for each key, and fails the migration if not.
 - The new columns come last in the order, so a `WidenedRun` keeps its fences and filters. Positions name a row's width, which is why the store remembers its first.
 
+**Readers, and edits that change rows too.** A second call in a window changes the identity of all that reads the first, and those readers were built again, as their store was new.
+`WiderStores` lets a reader of the wider store be compared with the live reader of the narrower, so it is kept or patched. Only its corrections read the wider store, which starts empty.
+Where a filter changes in the same edit, a fork without the new column is patched, and is the store that gains it.
+
 ## Measured
 `BackfillBenchmark`, 30 shards, no replicas, the last of its rounds, on a busy machine. Seconds are processor time, and vary by a quarter. Each is one run.
 

@@ -261,6 +261,11 @@ public sealed interface Store {
                     otherId, keyWidth, kind, window, order, limit, otherInputs, origin, stack, sortsInPlace, widening);
         }
 
+        public Ranking computing(Optional<WindowCalls> otherWindow, List<SortKey> otherOrder) {
+            return new Ranking(
+                    id, keyWidth, kind, otherWindow, otherOrder, limit, inputs, forkOf, stack, sortsInPlace, widening);
+        }
+
         public Ranking withLimit(OptionalLong other) {
             return new Ranking(id, keyWidth, kind, window, order, other, inputs, forkOf, stack, sortsInPlace, widening);
         }

@@ -419,7 +419,7 @@ public final class Blueprint implements LayoutContext {
     @Override
     public LiveOrders liveOrders() {
         if (liveOrders == null) {
-            liveOrders = new LiveOrders(precedent, currentView, tracer, this::ownerOf);
+            liveOrders = new LiveOrders(precedent, currentView, tracer, this::ownerOf, this::layerOf);
         }
         return liveOrders;
     }
@@ -429,10 +429,10 @@ public final class Blueprint implements LayoutContext {
         return tracer.tablesBeneath(atom);
     }
 
-    private String ownerOf(Atom atom) {
+    private String ownerOf(Identity store) {
         return precedent
-                .ownerOf(atom.id())
-                .or(() -> Optional.ofNullable(byIdentity.get(atom.id())).map(Design::view))
+                .ownerOf(store)
+                .or(() -> Optional.ofNullable(byIdentity.get(store)).map(Design::view))
                 .orElse(currentView);
     }
 

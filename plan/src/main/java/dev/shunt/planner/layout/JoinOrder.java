@@ -205,6 +205,28 @@ final class JoinOrder {
                 .toList();
     }
 
+    /** The same inner join, with one attachment on its other side. One that hangs on the join's key may be on either. */
+    List<Ending> withOneMoved(Ending ending) {
+        var moved = new ArrayList<Ending>();
+        for (Instance attachment :
+                ending.right.stream().allMatch(Instance::isAttachment) ? List.<Instance>of() : attachments) {
+            var left = new HashSet<>(ending.left);
+            var right = new HashSet<>(ending.right);
+            Set<Instance> to = left.contains(attachment) ? right : left;
+            if (canComeLast(attachment) && keys.supplies(to, attachment.anchors())) {
+                left.remove(attachment);
+                right.remove(attachment);
+                to.add(attachment);
+                moved.add(between(left, right));
+            }
+        }
+        return moved;
+    }
+
+    private Ending between(Set<Instance> left, Set<Instance> right) {
+        return new Ending(left, right, () -> split(left, right));
+    }
+
     private Ending endingIn(Instance attachment) {
         return new Ending(allBut(List.of(attachment)), Set.of(attachment), () -> endingWith(attachment));
     }
@@ -231,8 +253,7 @@ final class JoinOrder {
             if (first.size() + second.size() == rows.instances().size()) {
                 Stream.of(List.<Set<Instance>>of(first, second), List.<Set<Instance>>of(second, first))
                         .filter(sides -> seen.add(sides.getFirst()))
-                        .forEach(sides -> found.add(new Ending(
-                                sides.getFirst(), sides.getLast(), () -> split(sides.getFirst(), sides.getLast()))));
+                        .forEach(sides -> found.add(between(sides.getFirst(), sides.getLast())));
             }
         }
         return found;

@@ -6,6 +6,7 @@ import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TypeFacts;
+import dev.shunt.planner.form.WindowLayer;
 import dev.shunt.planner.layout.Sources.Source;
 import dev.shunt.planner.wiring.Port;
 import java.util.ArrayList;
@@ -35,15 +36,27 @@ final class LiveOrders {
     /** @param isExact whether each side has just the sources of the live one, or its likeness */
     private record Arrangement(List<Integer> places, double similarity, boolean isExact) {}
 
+    private record Rated(JoinOrder.Ending ending, double similarity) {}
+
     private final Precedent precedent;
     private final String view;
     private final LiveSide.Layout live;
     private final TermTracer tracer;
-    private final Function<Atom, String> owners;
+    private final Function<Identity, String> owners;
+    private final Function<Atom.Ranked, Optional<WindowLayer>> layers;
     private final Map<Identity, Sources> sources = new HashMap<>();
 
-    /** @param owners gives the view for which groups or a ranking are kept */
-    LiveOrders(Precedent precedent, String view, TermTracer tracer, Function<Atom, String> owners) {
+    /**
+     * @param owners gives the view for which groups or a ranking are kept
+     * @param layers says which windows lie on a stack's store
+     */
+    LiveOrders(
+            Precedent precedent,
+            String view,
+            TermTracer tracer,
+            Function<Identity, String> owners,
+            Function<Atom.Ranked, Optional<WindowLayer>> layers) {
+        this.layers = layers;
         this.precedent = precedent;
         this.view = view;
         this.live = precedent.layoutOf(view);
@@ -83,7 +96,8 @@ final class LiveOrders {
                                 && store.sources().similarity(grouped) >= LEAST_SIMILARITY)
                         .flatMap(store -> Stream.of(Pairing.of(key.size(), key.size(), (part, place) -> {
                                     LiveSide.Key stored = store.key().get(place);
-                                    double values = key.get(part).values().similarity(stored.values());
+                                    double values =
+                                            precedent.similarity(key.get(part).values(), stored.values());
                                     return values == 0 || key.get(part).family() != stored.family()
                                             ? -1
                                             : values + (part.equals(place) ? WORTH_OF_THE_WRITTEN_PLACE : 0);
@@ -120,8 +134,8 @@ final class LiveOrders {
         record Matched(Split split, Arrangement live) {}
         return likelySplits(order).stream()
                 .flatMap(split -> nearestJoin(sidesOf(split.join())).map(found -> new Matched(split, found)).stream())
-                .min(Comparator.comparingDouble(matched -> -matched.live.similarity))
                 .filter(matched -> matched.live.isExact)
+                .min(Comparator.comparingDouble(matched -> -matched.live.similarity))
                 .map(Matched::split);
     }
 
@@ -133,17 +147,34 @@ final class LiveOrders {
 
     /** The few last joins of some rows whose sides are most like those of a live join. */
     private List<Split> likelySplits(JoinOrder order) {
-        record Rated(JoinOrder.Ending ending, double similarity) {}
+
         if (live.joins().isEmpty()) {
             return List.of();
         }
         return order.endings().stream()
-                .map(ending -> new Rated(ending, similarity(sourcesOf(ending.left()), sourcesOf(ending.right()))))
+                .map(this::rated)
                 .filter(rated -> rated.similarity > 0)
                 .sorted(Comparator.comparingDouble(rated -> -rated.similarity))
                 .limit(MOST_SPLITS_COMPARED)
-                .map(rated -> rated.ending.split().get())
+                .map(rated -> improved(rated, order).ending.split().get())
+                .distinct()
                 .toList();
+    }
+
+    private Rated rated(JoinOrder.Ending ending) {
+        return new Rated(ending, similarity(sourcesOf(ending.left()), sourcesOf(ending.right())));
+    }
+
+    /** Moves attachments from side to side for as long as that makes the join more like a live one. */
+    private Rated improved(Rated start, JoinOrder order) {
+        return start.similarity == 2
+                ? start
+                : order.withOneMoved(start.ending).stream()
+                        .map(this::rated)
+                        .filter(moved -> moved.similarity > start.similarity)
+                        .max(Comparator.comparingDouble(Rated::similarity))
+                        .map(better -> improved(better, order))
+                        .orElse(start);
     }
 
     private double similarity(Sources left, Sources right) {
@@ -185,7 +216,7 @@ final class LiveOrders {
     }
 
     /** Of the one side of a store, or the two of a join. */
-    private static Optional<Arrangement> arrangement(List<LiveSide> wanted, List<LiveSide> stored) {
+    private Optional<Arrangement> arrangement(List<LiveSide> wanted, List<LiveSide> stored) {
         int width = wanted.getFirst().key().size();
         if (width != stored.getFirst().key().size()) {
             return Optional.empty();
@@ -216,10 +247,11 @@ final class LiveOrders {
                 : Optional.empty();
     }
 
-    private static double similarity(LiveSide.Key wanted, LiveSide.Key stored) {
+    private double similarity(LiveSide.Key wanted, LiveSide.Key stored) {
         return wanted.family() != stored.family()
                 ? Double.NEGATIVE_INFINITY
-                : wanted.values().similarity(stored.values()) + (wanted.outline() == stored.outline() ? 1 : 0);
+                : precedent.similarity(wanted.values(), stored.values())
+                        + (wanted.outline() == stored.outline() ? 1 : 0);
     }
 
     private static <T> List<T> inPlaces(List<T> parts, Optional<Arrangement> arrangement) {
@@ -251,9 +283,15 @@ final class LiveOrders {
         if (found == null) {
             found = switch (atom) {
                 case Atom.Table table -> Sources.of(new Source.Known(table.store()));
-                case Atom.Group group -> stored(group, false, group.keys().size());
+                case Atom.Group group -> stored(group, group.id(), group.keys().size());
                 case Atom.Ranked ranked ->
-                    stored(ranked, true, ranked.partition().size());
+                    layers.apply(ranked)
+                            .map(layer -> stored(
+                                    layer.base(),
+                                    layer.storeId(),
+                                    layer.base().partition().size()))
+                            .orElseGet(() -> stored(
+                                    ranked, ranked.id(), ranked.partition().size()));
                 case Atom.Full full ->
                     sourcesOf(full.left().instances())
                             .joinedWith(sourcesOf(full.right().instances()));
@@ -264,8 +302,8 @@ final class LiveOrders {
         return found;
     }
 
-    private Sources stored(Atom atom, boolean isRanking, int keyWidth) {
-        var own = new Source.State(owners.apply(atom), isRanking, keyWidth);
+    private Sources stored(Atom atom, Identity store, int keyWidth) {
+        var own = new Source.State(owners.apply(store), atom instanceof Atom.Ranked, keyWidth);
         return Sources.of(own).joinedWith(own.view().equals(view) ? beneath(atom) : Sources.NONE);
     }
 

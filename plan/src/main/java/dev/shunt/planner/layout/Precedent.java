@@ -51,6 +51,9 @@ public interface Precedent {
     /** The view for which the live store of that identity is kept. */
     Optional<String> ownerOf(Identity store);
 
+    /** From 0 to 1. Columns that the live joins equate have a little in common. */
+    double similarity(Provenance one, Provenance other);
+
     boolean hasIndexes();
 
     boolean hasDemand(ForeignKey key);

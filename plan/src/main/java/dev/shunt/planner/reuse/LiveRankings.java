@@ -130,15 +130,16 @@ public final class LiveRankings implements RankingPrecedent {
                 .thenComparing(live -> !live.arrange(written).equals(written));
     }
 
-    /** For each likeness, the keys on either side that have no counterpart by it. */
+    /** For each likeness, the wanted keys that have no counterpart by it. Spare live ones count once, or after a new formula the shortest would win. */
     private static int distance(List<Key> live, List<Key> wanted) {
-        return LIKENESSES.stream()
-                .mapToInt(alike -> {
-                    var unplaced = new ArrayList<>(wanted);
-                    place(live, unplaced, new Key[live.size()], alike);
-                    return live.size() - wanted.size() + 2 * unplaced.size();
-                })
-                .sum();
+        return Math.abs(live.size() - wanted.size())
+                + LIKENESSES.stream()
+                        .mapToInt(alike -> {
+                            var unplaced = new ArrayList<>(wanted);
+                            place(live, unplaced, new Key[live.size()], alike);
+                            return 2 * unplaced.size();
+                        })
+                        .sum();
     }
 
     /** The wanted keys, each in the place of the live one that is most like it. Any others come last. */

@@ -15,6 +15,7 @@ import dev.shunt.planner.layout.Likeness;
 import dev.shunt.planner.layout.LiveRoots;
 import dev.shunt.planner.layout.LiveSide;
 import dev.shunt.planner.layout.Precedent;
+import dev.shunt.planner.layout.Provenance;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Edge;
@@ -63,6 +64,7 @@ public final class LiveState implements Precedent {
     private final Map<String, List<StoreId>> inUseByView = new HashMap<>();
     private final RootFinder rootFinder;
     private final ColumnTracer tracer;
+    private final EquatedColumns equated;
     private final Map<String, LiveSide.Layout> layouts = new HashMap<>();
     private final Map<Long, List<List<Long>>> keysByRows = new HashMap<>();
     private final Map<String, LiveRoots> rootsBehindViews = new HashMap<>();
@@ -76,6 +78,7 @@ public final class LiveState implements Precedent {
         this.copies = new StoredCopies(Lifting.lift(dataflow));
         this.circuit = copies.withoutCopies();
         this.tracer = new ColumnTracer(circuit);
+        this.equated = new EquatedColumns(circuit, tracer);
         this.rootFinder = new RootFinder(circuit, store -> likeness(store).outline());
         this.storedInUse = storedBehind(_ -> true);
         this.inUse = partsBehind(catalog.relations().values());
@@ -220,6 +223,11 @@ public final class LiveState implements Precedent {
     @Override
     public Optional<String> ownerOf(Identity store) {
         return holding(store).stream().findFirst().map(Label::view);
+    }
+
+    @Override
+    public double similarity(Provenance one, Provenance other) {
+        return equated.similarity(one, other);
     }
 
     @Override

@@ -39,7 +39,7 @@ record Predecessors(Design design, List<Edge> edges, ReuseState reuse) {
         List<Label> alike = reuse.live().labelsBehind(design.view()).stream()
                 .filter(label -> isOwn(label) || !reuse.isClaimed(label.store()))
                 .filter(label -> Stores.sameShape(reuse.live().store(label), design.shape()))
-                .filter(label -> design.shape() instanceof Store.Check ? testsTheSame(label) : keySimilarity(label) > 0)
+                .filter(label -> design.shape() instanceof Store.Check ? testsTheSame(label) : mayHaveItsKeys(label))
                 .toList();
         Sources sources = alike.size() > 1 ? sourcesOf(edges) : Sources.NONE;
         return alike.stream()
@@ -64,7 +64,7 @@ record Predecessors(Design design, List<Edge> edges, ReuseState reuse) {
     <M> Proof<M> nearest(Function<Store.Derived, Proof<M>> match, Comparator<M> order) {
         List<Store.Derived> counterparts = reuse.counterparts(design, edges).stream()
                 .filter(store -> store instanceof Store.Check
-                        || keySimilarity(reuse.live().labels().get(store.id())) > 0)
+                        || mayHaveItsKeys(reuse.live().labels().get(store.id())))
                 .toList();
         var proofs = new ArrayList<>(counterparts.stream().map(match).toList());
         if (proofs.stream().noneMatch(Proof.Proven.class::isInstance)) {
@@ -87,6 +87,13 @@ record Predecessors(Design design, List<Edge> edges, ReuseState reuse) {
 
     private List<Edge> edgesOf(Label label) {
         return reuse.circuit().edgesInto(Part.first(reuse.live().store(label)));
+    }
+
+    /** If the very rows are stored under these keys, a store whose keys are only joined to them is the join's other side. */
+    private boolean mayHaveItsKeys(Label label) {
+        boolean isStored = design instanceof RowDesign rows
+                && !reuse.live().holdingRowsOf(rows).isEmpty();
+        return keySimilarity(label) > (isStored ? EquatedColumns.WORTH : 0);
     }
 
     /** Over the columns by which rows are found and ordered. It is 0 if one is of another type, or has nothing in common. */

@@ -248,7 +248,7 @@ final class ReuseState {
         return TypeFacts.family(before.getFirst().columns().get(place).type())
                         == TypeFacts.family(
                                 after.getFirst().columns().get(column).type())
-                ? tracer.of(before, place).similarity(tracer.of(after, column))
+                ? live.similarity(tracer.of(before, place), tracer.of(after, column))
                 : 0;
     }
 

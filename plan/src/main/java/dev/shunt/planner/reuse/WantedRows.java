@@ -99,7 +99,7 @@ record WantedRows(RowDesign design, List<RowDesign.Column> columns, List<Edge> e
     PlacedStore fork(Store.Derived old, List<Integer> positions, Method method, List<Edge> during, List<Edge> after) {
         var id = new StoreId(reuse.nextNumber());
         reuse.add(new BuildStep(Part.whole(id), method, design.view(), during), after);
-        reuse.put(Stores.like(old, id, List.of(), Optional.of(old.id())), label(id, positions));
+        reuse.put(Stores.forkOf(old, id, design.shape()), label(id, positions));
         return new PlacedStore(id, positions);
     }
 

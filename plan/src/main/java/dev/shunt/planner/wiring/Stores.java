@@ -1,15 +1,21 @@
 package dev.shunt.planner.wiring;
 
+import dev.shunt.algebra.SortKey;
+import dev.shunt.algebra.WindowCall;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.MissedChanges;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.dataflow.Widening;
+import dev.shunt.dataflow.WindowCalls;
 import dev.shunt.dataflow.WindowStack;
+import dev.shunt.expression.Expression;
+import dev.shunt.value.Type;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalLong;
+import java.util.function.UnaryOperator;
 
 /** Copies stores with some of their fields changed. */
 public final class Stores {
@@ -79,10 +85,29 @@ public final class Stores {
             case Store.Groups groups -> withAccumulators(groups, List.of());
             // A fork stores its sort keys as its origin does, and a stack's calls are no part of its rows.
             case Store.Ranking ranking ->
-                (ranking.stack().isPresent() ? ranking.withStack(WindowStack.EMPTY) : ranking)
+                withoutPrecisions(ranking.stack().isPresent() ? ranking.withStack(WindowStack.EMPTY) : ranking)
                         .withLimit(OptionalLong.empty())
                         .sortingInPlace();
             case Store.Index _, Store.Check _, Store.Output _ -> unfed;
         };
+    }
+
+    /** A new formula for a sort key or an argument seldom has the length or the precision of the old one, and no row is stored by those. */
+    private static Store.Ranking withoutPrecisions(Store.Ranking ranking) {
+        UnaryOperator<Expression> plain = value -> value instanceof Expression.Column(int index, Type type)
+                ? new Expression.Column(index, Type.of(type.kind()))
+                : value;
+        return ranking.computing(
+                ranking.window()
+                        .map(window -> new WindowCalls(window.peerKeys(), WindowCall.rewrite(window.calls(), plain))),
+                SortKey.rewrite(ranking.order(), plain));
+    }
+
+    /** A fork of a store, for rows of the types that {@code wanted} names. */
+    public static Store.Derived forkOf(Store.Derived origin, StoreId id, Store.Derived wanted) {
+        Store.Derived fork = like(origin, id, List.of(), Optional.of(origin.id()));
+        return fork instanceof Store.Ranking ranking && wanted instanceof Store.Ranking types
+                ? ranking.computing(types.window(), types.order())
+                : fork;
     }
 }
