@@ -155,15 +155,22 @@ class PlannerTest {
     @CsvSource(delimiter = '|', textBlock = """
             DROP refunds | Dropping table refunds would lose its data
             CREATE TABLE shops (id BIGINT PRIMARY KEY, region TEXT NOT NULL, size INT NOT NULL) | Dropping column shops.city
-            CREATE TABLE shops (id BIGINT, region TEXT PRIMARY KEY, city TEXT, size INT NOT NULL) | primary key of shops
-            CREATE TABLE shops (id INT PRIMARY KEY, region TEXT NOT NULL, city TEXT, size INT NOT NULL) | shops.id from bigint to integer
-            CREATE TABLE shops (id BIGINT PRIMARY KEY, region TEXT NOT NULL, city TEXT NOT NULL, size INT) | make shops.city NOT NULL
             CREATE TABLE shops (id BIGINT PRIMARY KEY, region TEXT, city TEXT, size INT, x INT NOT NULL) | add shops.x as NOT NULL
             """)
     void aChangeThatStoredRowsMayNotSurviveIsRefused(String edit, String message) {
         assertThatThrownBy(() -> then(VIEWS, edit, CAREFUL))
                 .isInstanceOf(Refusal.class)
                 .hasMessageContaining(message);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            CREATE TABLE shops (id BIGINT, region TEXT PRIMARY KEY, city TEXT, size INT NOT NULL)
+            CREATE TABLE shops (id INT PRIMARY KEY, region TEXT NOT NULL, city TEXT, size INT NOT NULL)
+            CREATE TABLE shops (id BIGINT PRIMARY KEY, region TEXT NOT NULL, city TEXT NOT NULL, size INT)
+            """)
+    void aChangeThatStoredRowsMayNotFitHasACheck(String edit) throws IOException {
+        assertThat(then(VIEWS, edit, CAREFUL).work().get("shops").checks()).hasSize(1);
     }
 
     private Plan first(String statements) throws IOException {
