@@ -14,6 +14,12 @@ import java.util.function.Predicate;
 
 /** Which nodes should lead the shards, as things stand. */
 final class LeaderChoice {
+    /**
+     * From so many nodes on, the coordinator leads no shard that another node can. Every write waits for its cores, and its own work
+     * takes half of them on forty machines, so its shards were the last in each backfill. See journal/where-the-time-goes.md.
+     */
+    private static final int NODES_THAT_SPARE_THE_COORDINATOR = 20;
+
     private final LeaderTerm term;
     private final Roster roster;
     private final FailingDisks disks;
@@ -103,10 +109,13 @@ final class LeaderChoice {
     /** For each shard. Empty if one has none. */
     private Optional<List<List<NodeId>>> readyCandidates(Predicate<NodeId> lastResort) {
         SortedSet<NodeId> usable = roster.usable();
+        boolean sparesCoordinator = term.shape().staying().size() >= NODES_THAT_SPARE_THE_COORDINATOR;
         var candidates = new ArrayList<List<NodeId>>();
         for (ShardId shard : term.shape().shards()) {
+            List<NodeId> well =
+                    ifPossibleWithout(lastResort, ifPossibleWithout(roster::isStopping, candidates(shard, usable)));
             candidates.add(
-                    ifPossibleWithout(lastResort, ifPossibleWithout(roster::isStopping, candidates(shard, usable))));
+                    sparesCoordinator ? ifPossibleWithout(term.transport().self()::equals, well) : well);
         }
         return candidates.stream().anyMatch(List::isEmpty) ? Optional.empty() : Optional.of(candidates);
     }
