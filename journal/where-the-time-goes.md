@@ -65,4 +65,22 @@ A machine that still had pieces of its own was only 2-6% idle, so the idle ones 
 In `FortyMachines` a change took 23.0, 24.7 and 24.6 s with three seeds, against 24.5, 24.7 and 26.1. That is 4%, for more copies loaded and a second rule.
 
 ## Writers, and faults
-The next questions: where does a transaction wait when the rate dips, does a longer turn or the idle class for backfills' threads shorten that, and do a dead node and a frozen coordinator keep within the 10 s?
+The next questions were where a transaction waits when the rate dips, whether the scheduling of backfills' threads can shorten that, and whether faults keep within the 10 s.
+So the second run timed each transaction's steps, and changed those threads' scheduling every 3 s. In change 11 one node was killed, and 34 s later the coordinator was frozen for 15 s.
+It had [batches of 4,096 rows and the first steps for lookups](results/parcels-3B-with-faults.txt), on other machines, which lost only 4% of their time. It took 46 core-hours.
+
+| Mean of a transaction's steps, ms | Asking the coordinator, for its `DELETE`s | Then the shards' leaders | Its commit |
+|---|--:|--:|--:|
+| Steady | 8 | 1 | 14 |
+| The worst 3 s of changes 02, 06 and 11, before the faults | 56-74 | 10-16 | 78-104 |
+
+- **The coordinator's machine was the bottleneck twice over.** Its own work took two of its four cores, and it led four shards like any other. Writers waited for it, and have 100 ms for each transaction.
+  And its shards were the last in every change but 02, 11 and 12, with tails of 2 to 8 s, though followers took a fifth of its work. **From 20 nodes on, it now leads no shard.**
+- **Wrong guess:** that a `DELETE` waits for the slowest of the leaders. We had begun to design counts from followers.
+- **A turn of 30 ms for backfills' threads gained nothing. Linux's idle class took about a quarter off both waits.** It was not taken: on a machine that others keep busy, such a thread gets 0.3% of a core, and a range waits for its piece.
+- **The dead node cost little:** the next epoch ended 1.6 s after the kill, and writers had half their rate for 6 s.
+- **After the coordinator froze,** the oldest write showed in 8.6 s by the epochs' times. The benchmark reports 18 s, which we take for its probe's connection to the frozen node; that was not shown.
+  Writers then had 20-40% of their rate for 12 s, as the new coordinator compiled its code and rehearsed again, beside its shards.
+
+## With a coordinator that leads nothing
+Do writers keep their rate now, and is the tail shorter, although four nodes lead five shards?
