@@ -53,6 +53,7 @@ import dev.shunt.security.Users;
 import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.time.Instant;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -85,6 +86,7 @@ final class Coordinator {
     private final QueueRunner queue;
     private final SetAsideRebuilds rebuilds;
     private final Replanning replanning;
+    private final HorizonKeeper horizons;
     private final BulkFallback fallback;
     private final RetentionTimer retention;
     private final Monitor monitor;
@@ -125,6 +127,7 @@ final class Coordinator {
         queue = new QueueRunner(term, admissions, starter, semantics);
         var intake = new MigrationIntake(term, admissions, starter, migrations);
         rebuilds = new SetAsideRebuilds(term, semantics, admissions, intake::apply);
+        horizons = new HorizonKeeper(term, intake::apply);
         replanning = new Replanning(term, semantics, intake::apply);
         fallback = new BulkFallback(term, generations, alternatives, starter);
         retention = new RetentionTimer(term);
@@ -286,6 +289,11 @@ final class Coordinator {
         return administration.run(command, isLeased);
     }
 
+    /** Safe from any thread. */
+    Optional<Instant> confirmedTime() {
+        return term.clock().confirmedTime();
+    }
+
     private void tick() {
         if (!term.hasEnded()) {
             term.wake();
@@ -323,6 +331,7 @@ final class Coordinator {
             }
             rebuilds.review(generations.isServing());
             replanning.review(generations.isServing());
+            horizons.review(generations.isServing());
         }
         fallback.review();
         retention.review(writes.heldFor());

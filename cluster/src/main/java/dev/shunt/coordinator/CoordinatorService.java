@@ -37,7 +37,7 @@ public final class CoordinatorService implements Ledger.Leadership {
     private final LeaseTable leases;
     private Surroundings surroundings;
     private volatile Optional<VersionReader> reader = Optional.empty();
-    private Optional<Coordinator> coordinator = Optional.empty();
+    private volatile Optional<Coordinator> coordinator = Optional.empty();
 
     /** The term that this node leads, also before its coordinator has started. */
     private OptionalLong leading = OptionalLong.empty();
@@ -68,7 +68,9 @@ public final class CoordinatorService implements Ledger.Leadership {
             SourceHost sources,
             SinkHost sinks,
             KeyReader keyReader) {
-        var planner = new Planner(() -> ledger.state().shape().orElse(shape).featureLevel());
+        var planner = new Planner(
+                () -> ledger.state().shape().orElse(shape).featureLevel(),
+                () -> coordinator.flatMap(Coordinator::confirmedTime));
         surroundings = new Surroundings(
                 loop, transport, log, ledger, shape, limits, planner, background, elastic, sources, sinks, keyReader);
         transport.serveDirectly(ToCoordinator.WRITE, (_, part) -> write(part, Optional.empty()));

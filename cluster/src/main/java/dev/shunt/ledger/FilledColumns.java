@@ -46,8 +46,8 @@ public final class FilledColumns {
                 slots.add(place++, then.slots().get(column));
             }
         }
-        var definition =
-                new TableDefinition(table, columns, old.hasRowId() ? List.of(place) : old.primaryKey(), old.expiry());
+        var definition = new TableDefinition(
+                table, columns, old.hasRowId() ? List.of(place) : old.primaryKey(), old.expiry(), old.floorMillis());
         return Optional.of(new Catalog.Writable(definition, then.store(), slots, now.conversions()));
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Blocker;
 import dev.shunt.change.Budget;
@@ -22,7 +23,9 @@ import dev.shunt.planner.Reversal;
 import dev.shunt.protocol.Publication;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.topology.NodeId;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -205,6 +208,15 @@ public record Journal(
     /** A revert whose outcome was unknown is run again, so a second one must stay where the first has led. */
     public Optional<List<SourceFile>> revertSources() {
         return reverted ? Optional.of(live.sources()) : prior.map(earlier -> Reversal.sources(live, earlier));
+    }
+
+    /** The time in views must not go back beyond this, for the live version's sake or for one that is being built. */
+    public Optional<Instant> floorOfTime() {
+        return Stream.concat(
+                        Stream.of(live),
+                        inTransition().stream().map(current -> current.plan().next()))
+                .flatMap(version -> ClockTables.floorIn(version.catalog()).stream())
+                .max(Comparator.naturalOrder());
     }
 
     /** What the shards must keep now. */

@@ -1,14 +1,20 @@
 package dev.shunt.rehearsal;
 
+import dev.shunt.algebra.Expiry;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.rehearsal.TestedValues.StoredColumn;
+import dev.shunt.value.Date;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.Timestamp;
 import dev.shunt.value.Type;
+import dev.shunt.value.ZonedTimestamp;
 import java.nio.ByteBuffer;
+import java.time.Instant;
+import java.time.temporal.ChronoUnit;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.LinkedHashSet;
@@ -17,11 +23,15 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.TimeUnit;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 
 /** Draws writes to base tables. The same plan always gets the same rows. */
 final class RandomRows {
+    /** Moved by these, dates stay at the ends of their months. */
+    private static final int DAYS_OF_FOUR_YEARS = 1461;
+
     private final Random random;
     private final ValueMix mix;
     private final int keys;
@@ -36,6 +46,7 @@ final class RandomRows {
     private final Map<StoreId, Set<ByteBuffer>> crowded = new HashMap<>();
 
     private boolean extreme;
+    private long leapCycles;
 
     /** A table whose key is one column gets about {@code keys} rows. */
     RandomRows(ValueMix mix, int keys, Map<StoredColumn, TestedValues.Tests> tested, int seed) {
@@ -44,6 +55,14 @@ final class RandomRows {
         this.keys = keys;
         this.tested = tested;
         this.seed = seed;
+    }
+
+    /** Its dates and timestamps are from this time on, as those of the clock must be, and so meet the clock's. */
+    RandomRows from(Optional<Instant> floor) {
+        leapCycles = floor.map(time ->
+                        Math.ceilDiv(ChronoUnit.DAYS.between(ValueMix.BEFORE_ALL_MOMENTS, time), DAYS_OF_FOUR_YEARS))
+                .orElse(0L);
+        return this;
     }
 
     /** Its rows come with the first writes to its table. */
@@ -229,7 +248,14 @@ final class RandomRows {
         return numbered.computeIfAbsent(
                 type,
                 _ -> IntStream.range(0, Math.max(keys, ColumnValues.COMMON))
-                        .mapToObj(number -> ValueMix.numbered(number, type))
+                        .mapToObj(number -> moved(ValueMix.numbered(number, type), type))
                         .toList());
+    }
+
+    private Object moved(Object value, Type type) {
+        return value instanceof Date || value instanceof Timestamp || value instanceof ZonedTimestamp
+                ? Expiry.valueAt(
+                        Expiry.positionOf(value) + TimeUnit.DAYS.toMicros(leapCycles * DAYS_OF_FOUR_YEARS), type)
+                : value;
     }
 }

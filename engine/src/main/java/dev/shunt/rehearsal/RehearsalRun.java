@@ -12,11 +12,15 @@ import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.query.operator.Interrupts;
+import dev.shunt.value.KeyCodec;
 import dev.shunt.value.Lists;
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
+import java.time.Instant;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +32,7 @@ import java.util.concurrent.CompletionException;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * One run of a plan in a {@link Sandbox}: it builds the live version, migrates under writes, and then writes on until the
@@ -169,6 +174,22 @@ final class RehearsalRun {
         }
     }
 
+    static Optional<Instant> floorOfTime(GraphVersion live, GraphVersion next) {
+        return Stream.of(live, next)
+                .flatMap(version -> ClockTables.floorIn(version.catalog()).stream())
+                .max(Comparator.naturalOrder());
+    }
+
+    /** The time is the latest tick, so this one keeps it from going back beyond its floor, whichever are drawn or deleted. */
+    private List<RowChange> tickAtFloor(Catalog.Writable table) {
+        return floorOfTime(live, next)
+                .filter(_ -> table.definition().name().equals(ClockTables.TICKS))
+                .map(floor -> new Object[] {Clock.constant(floor).value()})
+                .map(row -> new RowChange(table.store().id(), KeyCodec.encode(row), RowCodec.encode(row)))
+                .stream()
+                .toList();
+    }
+
     /** The ticks are drawn like any table's rows, so the time lies among the other timestamps, and moves. */
     static UnaryOperator<Expression> atTimeOf(List<Object[]> clock) {
         var time = new Expression.Constant(clock.getFirst()[0], Type.TIMESTAMPTZ);
@@ -221,6 +242,7 @@ final class RehearsalRun {
             if (used.contains(table.store().id())) {
                 List<RowChange> own = toTable.apply(table);
                 own = version.number() == live.number() ? FittingRows.among(own, live, next) : own;
+                own = Lists.concatenate(own, tickAtFloor(table));
                 reproduction.write(table, own);
                 changes.addAll(own);
             }

@@ -142,8 +142,8 @@ public final class Rehearser {
         for (int round = 0; round < MOST_SEARCHES && !hasComparedAll() && steps.areLeft(); round++) {
             Excerpt rest = uncompared();
             var tests = testsIn(rest, plan.next());
-            var rows = new RandomRows(ValueMix.PLAIN, KEYS, tests, round);
-            var rowsForCopies = new RandomRows(ValueMix.PLAIN, KEYS, tests, round);
+            var rows = randomRows(ValueMix.PLAIN, KEYS, tests, round);
+            var rowsForCopies = randomRows(ValueMix.PLAIN, KEYS, tests, round);
             int known = reachedBySearch.size();
             Optional<RehearsalOutcome.Failed> failed = search.rowsFor(rest.views(), rows)
                     .flatMap(found -> run(rest, rows, found, search)
@@ -176,6 +176,11 @@ public final class Rehearser {
 
     private Map<TestedValues.StoredColumn, TestedValues.Tests> testsIn(Excerpt part, GraphVersion next) {
         return TestedValues.of(part.withoutChecks(), live, next);
+    }
+
+    private RandomRows randomRows(
+            ValueMix mix, int keys, Map<TestedValues.StoredColumn, TestedValues.Tests> tests, int seed) {
+        return new RandomRows(mix, keys, tests, seed).from(RehearsalRun.floorOfTime(live, plan.next()));
     }
 
     private Excerpt uncompared() {
@@ -216,7 +221,7 @@ public final class Rehearser {
     private Optional<RehearsalOutcome.Failed> run(Excerpt part, Crowd crowd, int seed) {
         steps.take(part.width() + STEPS_FOR_A_CROWD);
         try {
-            var rows = new RandomRows(ValueMix.PLAIN, KEYS, testsIn(part, plan.next()), seed);
+            var rows = randomRows(ValueMix.PLAIN, KEYS, testsIn(part, plan.next()), seed);
             return new RehearsalRun(live, plan.next(), part, rows.with(crowd), compared).run();
         } catch (CompletionException | BackgroundGuard.Overrun failure) {
             LOG.debug("could not rehearse with groups of {} rows", crowd.sizes(), failure);
@@ -298,7 +303,7 @@ public final class Rehearser {
         for (int keys : List.of(KEYS, FEW_KEYS)) {
             steps.take(part.width());
             try {
-                var rows = new RandomRows(mix, keys, testsIn(part, next), seed);
+                var rows = randomRows(mix, keys, testsIn(part, next), seed);
                 return new RehearsalRun(live, next, part, rows, compared).run();
             } catch (CompletionException | BackgroundGuard.Overrun failure) {
                 LOG.debug("could not rehearse with {} rows in each table", keys, failure);

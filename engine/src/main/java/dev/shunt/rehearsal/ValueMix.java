@@ -9,6 +9,7 @@ import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import dev.shunt.value.ZonedTimestamp;
 import java.math.BigDecimal;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
@@ -20,6 +21,8 @@ enum ValueMix {
     AWKWARD(List.of("0", "-1", "", "a", "A", "1.00", "2.0", "-0", "1 mon", "30 days", "24 hours", "1 day")),
     /** Values on which few expressions fail, and that leave SQL no choice of which to show. */
     PLAIN(List.of());
+
+    static final Instant BEFORE_ALL_MOMENTS = Instant.parse("2023-12-30T00:00:00Z");
 
     private static final List<String> MOMENTS = List.of(
             "2024-01-31 10:30",

@@ -3,17 +3,24 @@ package dev.shunt.planner;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.ChangeClass;
+import dev.shunt.change.PlanOptions;
 import dev.shunt.change.TableChange;
+import dev.shunt.dataflow.Store;
 import dev.shunt.testing.Postgres;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -83,6 +90,71 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
             apply(rig, "");
             assertThat(rig.live().catalog().tables()).containsOnlyKeys("events", "kinds");
         }
+    }
+
+    /** The table has 19 days of rows, of which half are to come. */
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "SELECT kind, count(*) FROM events WHERE at > now() - INTERVAL '2 days' GROUP BY kind",
+                "SELECT kind, max(id) FROM events WHERE current_date - 2 <= day GROUP BY kind",
+                "SELECT name, count(*) FROM events JOIN kinds USING (kind) WHERE local BETWEEN date_trunc('day', localtimestamp) AND localtimestamp GROUP BY name",
+                "SELECT name, count(id) FROM kinds k LEFT JOIN events e ON e.kind = k.kind AND at >= now() - INTERVAL '1 hour' GROUP BY name",
+                "SELECT id FROM events WHERE at > now() - INTERVAL '1 day' ORDER BY at, id LIMIT 3"
+            })
+    void aViewOfTheLastDaysStoresLittleMoreAsItsHorizonMovesEitherWay(String query) throws SQLException {
+        var time = new Instant[] {START};
+        try (Connection postgres = loaded();
+                var rig = new PlannerRig(postgres, graph(""), new Planner(() -> 6, () -> Optional.of(time[0])))) {
+            apply(rig, "CREATE VIEW v AS " + query);
+            rig.tick(Instant.EPOCH, time[0]);
+            assertAgrees(rig, postgres, query, time[0]);
+            var stored = new ArrayList<>(List.of(rig.derivedRows(ClockTest::heedsFilters)));
+            for (long hours : List.of(30L, 24 * 5L, 24 * 30L, -24 * 40L)) {
+                Instant before = time[0];
+                time[0] = before.plus(Duration.ofHours(hours));
+                Instant floor = ClockTables.floorIn(rig.live().catalog()).orElseThrow();
+                Instant shown = Collections.max(List.of(time[0], floor));
+                rig.tick(before, shown);
+                assertAgrees(rig, postgres, query, shown);
+
+                Plan plan = rig.begin(rig.live().sources(), PlanOptions.MOVING_HORIZONS);
+                rig.epoch(
+                        List.of(new PlannerRig.Write(
+                                "events", "UPDATE events SET at = at + INTERVAL '1 day' WHERE id % 50 = 1")),
+                        0);
+                rig.fill();
+                rig.swap(plan);
+                rig.tick(shown, time[0]);
+                assertAgrees(rig, postgres, query, time[0]);
+                stored.add(rig.derivedRows(ClockTest::heedsFilters));
+                assertThat(rig.begin(rig.live().sources(), PlanOptions.MOVING_HORIZONS)
+                                .tables())
+                        .isEmpty();
+            }
+            assertThat(stored.subList(0, 4)).isSortedAccordingTo(Comparator.reverseOrder());
+            assertThat(stored.get(3)).as("once all rows are past").isLessThan(30);
+            assertThat(stored.getLast()).as("after the clocks have gone back").isGreaterThan(stored.getFirst());
+        }
+    }
+
+    @Test
+    void aChangeThatReliesOnTheFloorOverlapsOneThatTakesItAway() {
+        String week = "CREATE VIEW week AS SELECT count(*) FROM events WHERE at > now() - INTERVAL '7 days';";
+        String others = "CREATE VIEW due AS SELECT count(*) FROM events WHERE local < localtimestamp;";
+        var planner = new Planner(() -> 6, () -> Optional.of(START));
+        Plan first = planner.plan(GraphVersion.EMPTY, graph(others + week), PlannerRig.USUAL, 1);
+        Plan dropping = planner.plan(first.next(), graph(others), PlannerRig.USUAL, first.nextFreeNumber());
+        Plan adding = planner.plan(
+                first.next(),
+                graph(others + week + "CREATE VIEW today AS SELECT count(*) FROM events WHERE day >= current_date;"),
+                PlannerRig.USUAL,
+                dropping.nextFreeNumber());
+
+        assertThat(ClockTables.floorIn(dropping.next().catalog())).isEmpty();
+        assertThat(PlanFootprint.of(first.next(), dropping, Set.of("week"))
+                        .overlapWith(PlanFootprint.of(first.next(), adding, Set.of("today"))))
+                .isPresent();
     }
 
     /** The guard, which is stored, must let by just the rows that the age does when it is read. */
@@ -314,6 +386,11 @@ CREATE VIEW below AS SELECT array_agg(id) FROM (SELECT id FROM by_second, unnest
         assertThat(sorted(rig.read("v")))
                 .as("%s at %s", query, time)
                 .isEqualTo(sorted(Postgres.query(postgres, fixed)));
+    }
+
+    /** The referrers of a lookup list all facts. */
+    private static boolean heedsFilters(Store store) {
+        return !(store instanceof Store.Index index && index.mostListed().isPresent());
     }
 
     private static Connection loaded() throws SQLException {

@@ -194,7 +194,12 @@ final class PlannerRig implements AutoCloseable {
 
     /** How many rows all stores but the tables hold. */
     long derivedRows() {
+        return derivedRows(_ -> true);
+    }
+
+    long derivedRows(Predicate<Store> counted) {
         return running.stores().stream()
+                .filter(counted)
                 .filter(Store.Derived.class::isInstance)
                 .mapToLong(store -> engine.read(
                                 new Flow(new Source.Stored(store.id()), Expression.TRUE, List.of(), Expression.ONE))

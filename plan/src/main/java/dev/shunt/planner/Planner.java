@@ -34,13 +34,15 @@ import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
+import java.util.function.Supplier;
 
-/** Plans changes to the graph. A plan depends only on the arguments, but for the time at which a new clock starts. Safe from any thread. */
+/** Plans changes to the graph. A plan depends only on the arguments, but for the time at which a new clock or horizon starts. Safe from any thread. */
 public final class Planner {
     private final GraphReader reader;
     private final GraphNormalizer normalizer;
     private final Precautions precautions;
     private final Set<Identity> storedAnew;
+    private final Supplier<Optional<Instant>> time;
 
     /** What {@link #prepareFor} has made, until one plan takes it. */
     private final AtomicReference<Prepared> prepared = new AtomicReference<>();
@@ -49,15 +51,26 @@ public final class Planner {
 
     /** For a cluster whose nodes all run this release. */
     public Planner() {
-        this(new GraphReader(), new GraphNormalizer(), Precautions.NONE, Set.of());
+        this(new GraphReader(), new GraphNormalizer(), Precautions.NONE, Set.of(), Optional::empty);
     }
 
     /** @param featureLevel the cluster's, which may rise. Where a newer kind of store would only be faster, a plan does without it */
     public Planner(IntSupplier featureLevel) {
-        this(new GraphReader(), new GraphNormalizer(featureLevel), Precautions.NONE, Set.of());
+        this(featureLevel, Optional::empty);
     }
 
-    private Planner(GraphReader reader, GraphNormalizer normalizer, Precautions precautions, Set<Identity> storedAnew) {
+    /** @param time the cluster's, if its clocks confirm it. Without it, a view of the last days gets no first horizon, and stores all rows */
+    public Planner(IntSupplier featureLevel, Supplier<Optional<Instant>> time) {
+        this(new GraphReader(), new GraphNormalizer(featureLevel), Precautions.NONE, Set.of(), time);
+    }
+
+    private Planner(
+            GraphReader reader,
+            GraphNormalizer normalizer,
+            Precautions precautions,
+            Set<Identity> storedAnew,
+            Supplier<Optional<Instant>> time) {
+        this.time = time;
         this.storedAnew = storedAnew;
         this.reader = reader;
         this.normalizer = normalizer;
@@ -66,12 +79,12 @@ public final class Planner {
 
     /** A planner that takes these precautions, and shares what this one remembers of the last graph. */
     public Planner taking(Precautions others) {
-        return new Planner(reader, normalizer, others, storedAnew);
+        return new Planner(reader, normalizer, others, storedAnew, time);
     }
 
     /** One that builds the stores of these contents from nothing, whatever is live, and whichever precautions it takes. */
     public Planner storingAnew(Set<Identity> stores) {
-        return new Planner(reader, normalizer, precautions, stores);
+        return new Planner(reader, normalizer, precautions, stores, time);
     }
 
     int featureLevel() {
@@ -168,9 +181,12 @@ public final class Planner {
             int firstFreeNumber) {
         boolean sameText = desired.equals(live.sources());
         // A full refresh of the same text brings up to date what another version of the planner has planned.
-        if (!sameText || options.fullRefresh()) {
+        if (!sameText || options.fullRefresh() || options.movesHorizons().isPresent()) {
             Graph bound = PlanningLimit.bind(meter -> reader.read(desired, meter));
             var graph = new ClockedGraph(bound, desired, live.catalog(), Instant.now());
+            time.get()
+                    .filter(_ -> featureLevel() >= ClockedGraph.HORIZON_LEVEL)
+                    .ifPresent(now -> graph.at(now, options.movesHorizons().isPresent()));
             BiFunction<Precautions, Set<String>, Plan> planning = (taken, stopping) -> GrantPlanning.addTo(
                     withoutStoredClock(
                             bound,
@@ -180,7 +196,9 @@ public final class Planner {
                                             written,
                                             planned,
                                             normalizer,
-                                            sharing -> sameText ? List.of() : formsOf(live, sharing),
+                                            sharing -> sameText && options.fullRefresh()
+                                                    ? List.of()
+                                                    : formsOf(live, sharing),
                                             options,
                                             taken,
                                             storedAnew,

@@ -4,7 +4,9 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.FilledColumns;
 import dev.shunt.ledger.Journal;
 import dev.shunt.planner.GraphVersion;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -20,12 +22,14 @@ public record RunningChanges(
         Supplier<List<Catalog.Writable>> widenedTables,
         BooleanSupplier isSwapping,
         ToDoubleFunction<String> shareByTable,
-        Supplier<GraphVersion> live) {
+        Supplier<GraphVersion> live,
+        Supplier<Optional<Instant>> floorOfTime) {
     public static RunningChanges in(Supplier<Journal> journal) {
         return new RunningChanges(
                 () -> journal.get().widenedTables(),
                 () -> journal.get().swapping().isPresent(),
                 table -> FilledColumns.shareFor(table, journal.get()),
-                () -> journal.get().live());
+                () -> journal.get().live(),
+                () -> journal.get().floorOfTime());
     }
 }

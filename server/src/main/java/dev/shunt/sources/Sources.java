@@ -77,7 +77,7 @@ public final class Sources implements SourceHost {
                 database,
                 sourceOffsets,
                 withClock,
-                new RunningChanges(widened, () -> false, _ -> 1, () -> GraphVersion.EMPTY));
+                new RunningChanges(widened, () -> false, _ -> 1, () -> GraphVersion.EMPTY, Optional::empty));
     }
 
     /** All but the first are those of this node's ledger. */
@@ -133,7 +133,7 @@ public final class Sources implements SourceHost {
                 Optional.ofNullable(withClock.get().tables().get(ClockTables.TICKS));
         if (!table.equals(ticker.map(Ticker::table))) {
             stopTicking();
-            ticker = table.map(ticks -> new Ticker(database, ticks, time));
+            ticker = table.map(ticks -> new Ticker(database, ticks, time, changes.floorOfTime()));
         }
     }
 

@@ -20,11 +20,17 @@ final class Ticker implements AutoCloseable {
 
     private final Catalog.Writable table;
     private final Supplier<Optional<ClusterTime>> clock;
+    private final Supplier<Optional<Instant>> floor;
     private final Ticks ticks;
     private final Thread thread;
     private final FormulaWatch formulas;
 
-    Ticker(Database database, Catalog.Writable table, Supplier<Optional<ClusterTime>> clock) {
+    Ticker(
+            Database database,
+            Catalog.Writable table,
+            Supplier<Optional<ClusterTime>> clock,
+            Supplier<Optional<Instant>> floor) {
+        this.floor = floor;
         this.clock = clock;
         this.table = table;
         ticks = new Ticks(database, table);
@@ -54,7 +60,9 @@ final class Ticker implements AutoCloseable {
         int missed = 0;
         while (!Thread.currentThread().isInterrupted()) {
             try {
-                clock.get().ifPresent(ticks::log);
+                clock.get()
+                        .map(time -> floor.get().map(time::notBefore).orElse(time))
+                        .ifPresent(ticks::log);
                 missed = 0;
             } catch (SqlException failure) {
                 LOG.debug("the clock missed a second", failure);

@@ -2,7 +2,9 @@ package dev.shunt.algebra;
 
 import dev.shunt.expression.Expression;
 import dev.shunt.value.Type;
+import java.time.Instant;
 import java.util.List;
+import java.util.Optional;
 
 /** What a graph gains when a view uses the time. The coordinator logs each second in a table, and a view of one row has the latest. */
 public final class ClockTables {
@@ -22,9 +24,18 @@ public final class ClockTables {
     }
 
     /** The time of planning is kept as the column's default, so that later plans find the same. */
-    public static TableDefinition ticksFrom(Expression.Constant start) {
+    public static TableDefinition ticksFrom(Expression.Constant start, Optional<Instant> floor) {
         return new TableDefinition(
-                TICKS, List.of(new TableDefinition.ColumnDefinition("at", Type.TIMESTAMPTZ, true, start)), List.of(0));
+                TICKS,
+                List.of(new TableDefinition.ColumnDefinition("at", Type.TIMESTAMPTZ, true, start)),
+                List.of(0),
+                Optional.empty(),
+                floor.map(Instant::toEpochMilli));
+    }
+
+    /** The time beyond which the clock never goes back, if views rely on one. */
+    public static Optional<Instant> floorIn(Schema schema) {
+        return schema.table(TICKS).flatMap(TableDefinition::floorMillis).map(Instant::ofEpochMilli);
     }
 
     public static boolean isNeededBy(Relation query) {

@@ -136,7 +136,9 @@ public final class GraphReader {
             boundViews = stillBound;
         }
         if (views.stream().anyMatch(view -> ClockTables.isNeededBy(view.query()))) {
-            tables.put(ClockTables.TICKS, ClockTables.ticksFrom(new Expression.Constant(null, Type.TIMESTAMPTZ)));
+            tables.put(
+                    ClockTables.TICKS,
+                    ClockTables.ticksFrom(new Expression.Constant(null, Type.TIMESTAMPTZ), Optional.empty()));
             views.addFirst(ClockTables.VIEW);
         }
         return new Graph(List.copyOf(tables.values()), List.copyOf(views), List.copyOf(renamings), List.copyOf(grants));

@@ -68,6 +68,11 @@ public final class AgreedClock {
         return Optional.of(new ClusterTime(now, confirm(clocks(), offset))).filter(_ -> isSet);
     }
 
+    /** Empty unless a majority of the nodes' clocks bears it out just now. */
+    public Optional<Instant> confirmedTime() {
+        return time().filter(ClusterTime::isConfirmed).map(ClusterTime::instant);
+    }
+
     /** Why the time may be wrong, in words that complete "because ...". */
     public synchronized Optional<String> doubt() {
         review();

@@ -7,9 +7,12 @@ import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.sql.decorrelate.Relations;
+import dev.shunt.value.Lists;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 
@@ -19,9 +22,14 @@ final class ClockJoins {
     private static final int RIGHT = 1 << 16;
 
     private final boolean eachSecond;
+    private final Optional<Instant> floor;
 
-    /** @param eachSecond whether to join even what changes every second, and so rewrites the stores that hold it */
-    ClockJoins(boolean eachSecond) {
+    /**
+     * @param eachSecond whether to join even what changes every second, and so rewrites the stores that hold it
+     * @param floor for {@link Horizons}
+     */
+    ClockJoins(boolean eachSecond, Optional<Instant> floor) {
+        this.floor = floor;
         this.eachSecond = eachSecond;
     }
 
@@ -54,7 +62,12 @@ final class ClockJoins {
     /** The other conditions come first, as they may be all that keeps the input from being a product. */
     private Relation filter(Relation input, List<Expression> conditions) {
         Map<Boolean, List<Expression>> timed = conditions.stream().collect(Collectors.partitioningBy(Clock::isIn));
-        var filter = new Relation.Filter(Relations.filter(input, timed.get(false)), Expressions.and(timed.get(true)));
+        List<Expression> horizons = timed.get(true).stream()
+                .flatMap(condition -> floor.flatMap(time -> Horizons.of(condition, time)).stream())
+                .toList();
+        var filter = new Relation.Filter(
+                Relations.filter(input, Lists.concatenate(timed.get(false), horizons)),
+                Expressions.and(timed.get(true)));
         return timed.get(true).isEmpty() ? filter.input() : withoutAdded(overColumns(filter), input);
     }
 

@@ -15,6 +15,7 @@ import java.time.temporal.ChronoUnit;
 import java.util.Collection;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -23,11 +24,16 @@ import java.util.stream.Stream;
 
 /** A graph as it is planned. Its views keep their calls of the clock, until a plan shows that some store would depend on one. */
 public final class ClockedGraph {
+    public static final int HORIZON_LEVEL = 6;
+
     private final Graph written;
     private final Expression.Constant start;
     private final Set<String> joined = new HashSet<>();
     private final Set<String> joinedEachSecond = new HashSet<>();
     private final Concessions concessions;
+    private final Optional<Instant> liveFloor;
+    private Optional<Instant> newFloor = Optional.empty();
+    private boolean movesFloor;
     private boolean followsOrders;
 
     /** The views whose state needed the time before it was joined. */
@@ -37,22 +43,52 @@ public final class ClockedGraph {
     public ClockedGraph(Graph written, List<SourceFile> sources, Catalog live, Instant now) {
         concessions = new Concessions(sources);
         this.written = written;
+        liveFloor = ClockTables.floorIn(live);
         start = live.table(ClockTables.TICKS)
                 .map(table -> table.columns().getFirst().defaultValue())
                 .orElseGet(() -> Clock.constant(now.truncatedTo(ChronoUnit.SECONDS)));
     }
 
+    /**
+     * Lets views of the last days have {@link Horizons}, if the live version has none.
+     *
+     * @param time the cluster's. The floor is an hour or two before, so that clocks may be set back by that much and not meet it
+     * @param moves whether the live version's are brought up to that time too
+     */
+    public void at(Instant time, boolean moves) {
+        newFloor = Optional.of(time.truncatedTo(ChronoUnit.HOURS).minus(1, ChronoUnit.HOURS));
+        movesFloor = moves;
+    }
+
     public Graph graph() {
+        Optional<Instant> floor = floor();
         return new Graph(
                 written.tables().stream()
-                        .map(table -> table.name().equals(ClockTables.TICKS) ? ClockTables.ticksFrom(start) : table)
+                        .map(table ->
+                                table.name().equals(ClockTables.TICKS) ? ClockTables.ticksFrom(start, floor) : table)
                         .toList(),
-                written.views().stream()
-                        .map(concessions::appliedTo)
-                        .map(this::planned)
-                        .toList(),
+                viewsFrom(floor),
                 written.renamings(),
                 written.grants());
+    }
+
+    /** There is one only while some view needs it, and it rises only if that moves a horizon. */
+    private Optional<Instant> floor() {
+        Optional<Instant> floor = liveFloor.or(() -> newFloor);
+        if (floor.isEmpty() || joined.isEmpty() || viewsFrom(floor).equals(viewsFrom(Optional.empty()))) {
+            return Optional.empty();
+        }
+        boolean moves = movesFloor
+                && (newFloor.orElseThrow().isBefore(floor.get())
+                        || !viewsFrom(newFloor).equals(viewsFrom(floor)));
+        return moves ? newFloor : floor;
+    }
+
+    private List<ViewDefinition> viewsFrom(Optional<Instant> floor) {
+        return written.views().stream()
+                .map(concessions::appliedTo)
+                .map(view -> planned(view, floor))
+                .toList();
     }
 
     /** The views whose calls the dataflow would evaluate for a store. */
@@ -110,12 +146,12 @@ public final class ClockedGraph {
         return false;
     }
 
-    private ViewDefinition planned(ViewDefinition view) {
+    private ViewDefinition planned(ViewDefinition view, Optional<Instant> floor) {
         if (view.name().equals(ClockTables.LATEST)) {
             return view.with(view.query().rewrite(value -> Clock.at(start, value)));
         }
         return joined.contains(view.name())
-                ? view.with(new ClockJoins(joinedEachSecond.contains(view.name())).rewrite(view.query()))
+                ? view.with(new ClockJoins(joinedEachSecond.contains(view.name()), floor).rewrite(view.query()))
                 : view;
     }
 }

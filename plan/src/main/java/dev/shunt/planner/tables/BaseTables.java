@@ -19,6 +19,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.Refusal;
 import dev.shunt.sql.parse.RenamingComments;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -190,6 +191,9 @@ public final class BaseTables {
         var reasons = new ArrayList<>(renamed);
         PeriodChanges.permit(before, after, allowDataLoss);
         PeriodChanges.reason(before, after).ifPresent(reasons::add);
+        table.floorMillis()
+                .ifPresent(floor -> reasons.add(
+                        "views of the last days drop the rows that they had passed by " + Instant.ofEpochMilli(floor)));
         Refit refit = Refit.inPlace(catalog, before, after);
         if (refit.testsRows()) {
             reasons.add(
