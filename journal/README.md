@@ -208,6 +208,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [One descriptor for each type and function, and the zone inside the call](descriptors.md)
 - [Ordered windows keep their results, in pages](ordered-windows.md)
 - [The time in a view is a table](the-clock.md)
+- [A view of the last days has a constant horizon, which a migration moves](horizons.md)
 - [Expiry is a writer, and the ledger holds its frontier](retention.md)
 - [Tables without a key, and schemas](keyless-tables-and-schemas.md)
 - [Turning subqueries into joins](subqueries.md)

@@ -14,6 +14,7 @@ import dev.shunt.coordinator.migration.Admissions;
 import dev.shunt.coordinator.migration.AlternativePlans;
 import dev.shunt.coordinator.migration.BulkFallback;
 import dev.shunt.coordinator.migration.Explanations;
+import dev.shunt.coordinator.migration.HorizonKeeper;
 import dev.shunt.coordinator.migration.LateRehearsals;
 import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;

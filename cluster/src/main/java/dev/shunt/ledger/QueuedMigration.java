@@ -51,7 +51,14 @@ public record QueuedMigration(
                 .flatMap(Budget::cpuShare)
                 .map(Budget.UNLIMITED::withShare);
         var options = new PlanOptions(
-                fullRefresh, false, true, share, next.retainMillis(), migration.hold(), migration.rebuiltOnRequest());
+                fullRefresh,
+                false,
+                true,
+                share,
+                next.retainMillis(),
+                migration.hold(),
+                migration.rebuiltOnRequest(),
+                Optional.empty());
         return new QueuedMigration(
                 migration.id(),
                 migration.submission(),

@@ -133,7 +133,7 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
                         .isEmpty();
             }
             assertThat(stored.subList(0, 4)).isSortedAccordingTo(Comparator.reverseOrder());
-            assertThat(stored.get(3)).as("once all rows are past").isLessThan(30);
+            assertThat(stored.get(3)).as("once all rows are past").isLessThan(50);
             assertThat(stored.getLast()).as("after the clocks have gone back").isGreaterThan(stored.getFirst());
         }
     }

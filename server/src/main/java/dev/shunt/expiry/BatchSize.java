@@ -9,8 +9,11 @@ import java.time.Duration;
 final class BatchSize {
     static final int FIRST = 1 << 10;
 
-    /** The log knows so many keys one by one, so it finds a conflict only where there is one. */
-    static final int MOST = 1 << 16;
+    /** Up to here the log knows the deleted keys one by one, so no client's DELETE has to count its rows again. */
+    static final int AMPLE = 1 << 16;
+
+    /** The keys that were read must fit one entry of the log. */
+    static final int MOST = 3 << 16;
 
     /** While writes show this soon, the shards have room for more. */
     private static final Duration QUICK = Duration.ofSeconds(1);
@@ -31,14 +34,14 @@ final class BatchSize {
 
     /**
      * @param waited how long it took until all earlier writes had been computed
-     * @param isFallingBehind whether rows have come due faster than they expired
+     * @param isNeeded whether rows expire less than twice as fast as they come due
      */
-    void committed(int count, Duration waited, boolean isFallingBehind) {
+    void committed(int count, Duration waited, boolean isNeeded) {
         boolean isQuick = waited.compareTo(QUICK) < 0;
-        if (waited.compareTo(SLOW) >= 0 || (!isQuick && !isFallingBehind)) {
+        if (waited.compareTo(SLOW) >= 0 || (!isQuick && !isNeeded)) {
             rows = Math.min(rows, Math.max(FIRST, rows - rows / 4));
         } else if (isFilledBy(count)) {
-            rows = Math.min(MOST, 2 * rows);
+            rows = Math.max(rows, Math.min(isNeeded ? MOST : AMPLE, 2 * rows));
         }
     }
 

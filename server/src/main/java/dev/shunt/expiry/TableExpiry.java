@@ -34,8 +34,16 @@ final class TableExpiry {
     private final DueRows due;
     private final BatchSize size = new BatchSize();
     private long lastBound = Long.MIN_VALUE;
-    private volatile long lagMicros;
+    private Optional<Place> lastCommitted = Optional.empty();
+    private volatile double lagMicros;
     private volatile Optional<String> obstacle = Optional.empty();
+
+    /** The positions of a transaction's oldest row, and of its frontier. */
+    record Place(double oldest, double bound) {
+        double lagMicros() {
+            return bound - oldest;
+        }
+    }
 
     /** A transaction that has yet to be committed. */
     record Batch(
@@ -44,6 +52,14 @@ final class TableExpiry {
             CommitPoint readAt,
             DueRows.Found found,
             long bound) {
+        Place place() {
+            return new Place(Expiry.positionOf(found.least().orElseThrow().getFirst()), bound);
+        }
+
+        boolean hasGainedLittleOn(Place earlier) {
+            return place().oldest - earlier.oldest <= 2 * (bound - earlier.bound);
+        }
+
         Write with(SourceOffset state) {
             return new Write(
                     tables,
@@ -134,25 +150,23 @@ final class TableExpiry {
     boolean committed(Batch batch, Duration waited) {
         DueRows.Found found = batch.found;
         boolean wasFull = found.wasCutShort() || size.isFilledBy(found.count());
-        long lag = wasFull ? lagOf(batch) : 0;
         if (found.wasCutShort()) {
             size.wasTooLarge(found.count());
         } else {
-            size.committed(found.count(), waited, lag > lagMicros);
+            size.committed(
+                    found.count(),
+                    waited,
+                    lastCommitted.filter(batch::hasGainedLittleOn).isPresent());
         }
-        lagMicros = lag;
+        lastCommitted = Optional.of(batch.place());
+        lagMicros = wasFull ? batch.place().lagMicros() : 0;
         due.pass(found, batch.bound);
         return wasFull;
     }
 
     void conflicted(Batch batch) {
         size.wasTooLarge(batch.found.count());
-        lagMicros = lagOf(batch);
-    }
-
-    private static long lagOf(Batch batch) {
-        return (long) ((double) batch.bound
-                - Expiry.positionOf(batch.found.least().orElseThrow().getFirst()));
+        lagMicros = batch.place().lagMicros();
     }
 
     private void add(Object[] row, RollupRows rollup) {

@@ -8,6 +8,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.ledger.Step;
 import dev.shunt.planner.clock.ClockedGraph;
 import java.time.Duration;
 import java.time.Instant;
