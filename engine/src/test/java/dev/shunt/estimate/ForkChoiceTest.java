@@ -65,7 +65,7 @@ class ForkChoiceTest {
         String table = "CREATE TABLE loans (id BIGINT PRIMARY KEY, member BIGINT, kind BIGINT, book BIGINT);";
         String views = table + """
                 CREATE VIEW runs AS SELECT *, count(*) FILTER (WHERE kind < %d) OVER (PARTITION BY member ORDER BY id) AS run FROM loans;
-                CREATE VIEW v AS SELECT id, lag(book) OVER (PARTITION BY member, run ORDER BY id DESC) AS later FROM runs;
+                CREATE VIEW v AS SELECT id, lag(book) OVER (PARTITION BY member, run ORDER BY book, id) AS later FROM runs;
                 """;
         try (var rig = new EstimateRig(table)) {
             rig.load("loans", ROWS, id -> new Object[] {id, id % 101, id % 97, id % 13});

@@ -40,6 +40,8 @@ class GroupWorkTest {
                 SELECT g, string_agg(DISTINCT (v % 5)::text, ',') AS x FROM t GROUP BY g
                 SELECT t.id + u.id AS x FROM t JOIN u ON u.g = t.g AND t.at > u.since AND t.at - u.since <= INTERVAL '10 minutes'
                 SELECT x FROM t, LATERAL (SELECT u.id AS x FROM u WHERE u.since <= t.at AND u.since > t.at - INTERVAL '9 days' ORDER BY u.since DESC LIMIT 1) l
+                SELECT id AS x FROM t WHERE v = (SELECT min(v) FROM t)
+                SELECT id AS x FROM (SELECT id, row_number() OVER (PARTITION BY g, run ORDER BY at DESC) AS n FROM (SELECT *, max(v) OVER (PARTITION BY g ORDER BY at) AS run FROM t) r) s WHERE n = 1
                 SELECT DISTINCT ON (g) g, v AS x FROM t ORDER BY g, at DESC
                 SELECT t.id + u.id AS x FROM t JOIN u ON u.g = t.g AND t.at BETWEEN u.since AND u.until
                 SELECT t.id + u.id AS x FROM t LEFT JOIN u ON u.g = t.g AND u.since <= t.at AND (u.until IS NULL OR t.at < u.until)
@@ -70,6 +72,10 @@ class GroupWorkTest {
     @CsvSource(delimiter = ';', textBlock = """
             SELECT g, cardinality(array_agg(v ORDER BY at)) AS x FROM t GROUP BY g; w gathers each group's rows
             SELECT id AS x FROM t WHERE EXISTS (SELECT FROM u WHERE u.g = t.g AND u.since > t.at); w has a join that compares
+            SELECT ntile(10) OVER (PARTITION BY g ORDER BY at) AS x FROM t; w joins rows to a total
+            SELECT percent_rank() OVER (ORDER BY v) AS x FROM t; w joins rows to a total
+            SELECT v + sum(v) OVER (PARTITION BY g) AS x FROM t; w joins rows to a total
+            SELECT id AS x FROM t WHERE v > (SELECT avg(v) FROM t); w joins rows to a total
             """)
     void aPlanWarnsWhereItDoesGrow(String query, String warning) {
         assertThat(rowsOfAWrite(query, 4_000)).isGreaterThan(2 * rowsOfAWrite(query, 1_000));

@@ -1,12 +1,15 @@
 package dev.shunt.planner;
 
+import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.Home;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -22,6 +25,7 @@ public final class WholeGroupReads {
             EnumSet.of(Function.LESS, Function.LESS_OR_EQUAL, Function.GREATER, Function.GREATER_OR_EQUAL);
 
     private final Map<StoreId, Store> stores;
+    private final Map<StoreId, Set<StoreId>> tables = new HashMap<>();
 
     private WholeGroupReads(Plan plan) {
         stores = plan.next().dataflow().storesById();
@@ -49,6 +53,12 @@ public final class WholeGroupReads {
             return Optional.of(
                     "%s gathers each group's rows in order, as for string_agg, and reads them all when one changes. Keep those groups small.");
         }
+        if (store instanceof Store.Derived derived
+                && !(store instanceof Store.Check)
+                && derived.inputs().stream().anyMatch(input -> meetsOwnTotals(input.flow()))) {
+            return Optional.of(
+                    "%s joins rows to a total of their own group, as NTILE and a sum over a whole partition do. A write works through all rows of its group. Keep those groups small.");
+        }
         boolean pairsAll = store instanceof Store.Derived derived
                 && !(store instanceof Store.Check)
                 && derived.inputs().stream()
@@ -56,6 +66,74 @@ public final class WholeGroupReads {
         return Optional.of(
                         "%s has a join that compares each written row with all rows of its key. If a key has many, give it both a lower and an upper bound.")
                 .filter(_ -> pairsAll);
+    }
+
+    /** A copy meets each total once for each shard, however many rows there are. */
+    private boolean meetsOwnTotals(Flow flow) {
+        return switch (flow.source()) {
+            case Source.Joined join ->
+                meetsOwnTotals(join.left(), join.right()) || meetsOwnTotals(join.right(), join.left());
+            case Source.LookedUp join ->
+                !isDemand(stores.get(join.rows().store()))
+                        && join.lookups().stream().anyMatch(lookup -> meetsOwnTotals(join.rows(), lookup.side()));
+            case Source.Unit _, Source.Stored _, Source.FedValues _ -> false;
+        };
+    }
+
+    private boolean meetsOwnTotals(Source.Side rows, Source.Side other) {
+        Store store = stores.get(rows.store());
+        return totalsIn(other)
+                .filter(totals -> store instanceof Store.Index
+                        || store.keyColumns().size() > totals.keyWidth()
+                        || (store instanceof Store.Table && totals.keyWidth() > 0))
+                .anyMatch(totals -> tablesOf(store.id()).containsAll(tablesOf(totals.id())));
+    }
+
+    /** The groups of which a side, or the copy that it is of, shows a count or a sum. An extreme seldom changes. */
+    private Stream<Store.Groups> totalsIn(Source.Side side) {
+        return switch (stores.get(side.store())) {
+            case Store.Groups groups ->
+                Stream.of(groups)
+                        .filter(_ -> side.columns().stream()
+                                .flatMapToInt(column -> Expressions.columns(column).stream())
+                                .filter(column -> column >= groups.keyWidth())
+                                .anyMatch(column -> !groups.accumulators()
+                                        .get(column - groups.keyWidth())
+                                        .kind()
+                                        .keepsValues()));
+            case Store.Index copy ->
+                copy.inputs().stream()
+                        .flatMap(input -> input.flow().source() instanceof Source.LookedUp join
+                                        && isDemand(stores.get(join.rows().store()))
+                                ? join.lookups().stream().limit(1)
+                                : Stream.empty())
+                        .flatMap(lookup -> totalsIn(lookup.side()));
+            case Store _ -> Stream.empty();
+        };
+    }
+
+    private static boolean isDemand(Store store) {
+        return store instanceof Store.Groups groups
+                && groups.inputs().stream()
+                        .anyMatch(input ->
+                                Home.keyOf(input.flow().columns().getFirst()).isPresent());
+    }
+
+    /** The tables that a store's rows come from, without those that they only look up. */
+    private Set<StoreId> tablesOf(StoreId id) {
+        Set<StoreId> found = tables.get(id);
+        if (found == null) {
+            found = stores.get(id) instanceof Store.Derived derived
+                    ? derived.inputs().stream()
+                            .flatMap(input -> input.flow().source() instanceof Source.LookedUp join
+                                    ? Stream.of(join.rows().store())
+                                    : input.flow().source().stores())
+                            .flatMap(source -> tablesOf(source).stream())
+                            .collect(Collectors.toSet())
+                    : Set.of(id);
+            tables.put(id, found);
+        }
+        return found;
     }
 
     /** Distinct values are gathered from groups, and are mostly few. */

@@ -55,7 +55,8 @@ final class GroupedFacts {
         joined.instances().forEach(instance -> used.addAll(conditionOf(instance)));
         var keys = new LinkedHashSet<Term>();
         used.forEach(term -> addKeys(term, facts, keys));
-        if (facts.occurrence() > 0
+        if (!JoinOrder.isJoin(joined)
+                || facts.occurrence() > 0
                 || keys.isEmpty()
                 || !keys.stream().allMatch(TermLogic::equalMeansSame)
                 || Lists.concatenate(used, own).stream().anyMatch(Terms::usesClock)) {
