@@ -36,6 +36,11 @@ then: it would drop a write to a store that has gone, or feed a NULL that was la
 A source's position names a table by its store. The swap carries the source's record under the new number, as it carries a new declaration, so no reset is needed.
 A wrong first guess was that a cast to text needs nothing of the source. But `true` is cast to `'true'` and sent as `t`, so such a column now counts as rounded, and is read again.
 
+A new key at the origin stopped all of a source's tables, as the key here had to be the origin's at every moment. It need only be unique there, and be sent with each deletion. So the source
+notes all unique indexes, and goes on while one that is on its key spans two readings of the catalog. The catalog is ahead of the stream, so a new key counts only from a place at which its index was known.
+
+A table that must be read again still holds up the others. Its old rows are wrong from the change on, so no later transaction could land whole.
+
 ## Tests
 `TableChangesTest` runs each kind against PostgreSQL, with batches of 1 to 8 rows, failovers and missed epochs. `RandomFaultsTest` copies two tables and narrows a third through storms, with
 writes that do not fit. It found that a queued change took a copy for a loss of data.

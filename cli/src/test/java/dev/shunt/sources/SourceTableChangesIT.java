@@ -2,14 +2,19 @@ package dev.shunt.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.testing.LocalCluster;
+import dev.shunt.testing.Postgres;
 import java.nio.file.Path;
+import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
+import org.apache.kafka.clients.producer.Producer;
+import org.apache.kafka.clients.producer.ProducerRecord;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -91,6 +96,31 @@ class SourceTableChangesIT {
     }
 
     @Test
+    void aKeyThatTheOriginHasMadeUniqueIsTakenWithoutAStopOrACopy() throws SQLException {
+        origin.execute("CREATE UNIQUE INDEX next_key ON users (shop, id); ALTER TABLE users REPLICA IDENTITY FULL");
+        for (int round = 0; round < 3; round++) {
+            origin.execute("UPDATE users SET n = n + 1 WHERE id = 1");
+            rig.awaitSame(origin, ROWS);
+        }
+        // A copy begins with a new slot, which would wait for this transaction.
+        try (Connection open = origin.connect()) {
+            Postgres.execute(open, "BEGIN; SELECT pg_current_xact_id()");
+
+            rig.cluster.apply(graph(FIRST.replace("(id)", "(shop, id)")));
+            origin.execute("UPDATE users SET shop = 'moved' WHERE id = 3");
+            rig.awaitSame(origin, ROWS);
+            origin.execute(
+                    "ALTER TABLE users DROP CONSTRAINT users_pkey, ADD PRIMARY KEY USING INDEX next_key, REPLICA IDENTITY DEFAULT");
+            origin.execute("INSERT INTO users VALUES (1, 'another', true, 5); DELETE FROM users WHERE id = 2");
+            rig.awaitSame(origin, ROWS);
+        }
+
+        origin.execute("ALTER TABLE users DROP CONSTRAINT next_key; INSERT INTO users VALUES (1, 'another', false, 6)");
+        rig.await("shop", State.STOPPED, "has the key");
+        rig.awaitRows("SELECT n FROM users WHERE shop = 'another'", "5");
+    }
+
+    @Test
     void aColumnThatBecomesTextIsSpeltAsItsOriginSendsIt() throws SQLException {
         rig.cluster.apply(graph(FIRST.replace("BOOLEAN", "TEXT")));
         origin.execute("INSERT INTO users VALUES (0, 'late', true, 0)");
@@ -107,6 +137,34 @@ class SourceTableChangesIT {
                                 .shunt("apply", rig.cluster.graph(graph).toString(), "--yes")
                                 .err())
                         .contains(message));
+    }
+
+    @Test
+    void aTopicGoesOnFromItsPositionUnderANewKey() throws Exception {
+        String events = graph(FIRST) + "CREATE TABLE events (id %s, shop TEXT, PRIMARY KEY (%s));";
+        try (var broker = new KafkaBroker(folder.resolve("kafka"));
+                Producer<String, String> producer = broker.producer(Map.of())) {
+            broker.createTopic("events", 1);
+            rig.apply(
+                    events.formatted("INT", "id"),
+                    Map.of("web", SourceRig.topic(broker, "events", SourceSpec.Format.JSON, Optional.empty())));
+            producer.send(new ProducerRecord<>("events", "{\"id\": 1}", "{\"id\": 1, \"shop\": \"a\"}"))
+                    .get();
+            producer.send(new ProducerRecord<>("events", "{\"id\": 2}", "{\"id\": 2, \"shop\": \"a\"}"))
+                    .get();
+            rig.awaitRows("SELECT count(*) FROM events", "2");
+            // Reading the topic again would not bring the rows back.
+            broker.deleteRecordsBefore("events", 2);
+
+            rig.cluster.apply(events.formatted("TEXT", "shop, id"));
+            producer.send(new ProducerRecord<>(
+                            "events", "{\"shop\": \"b\", \"id\": 1}", "{\"id\": 1, \"shop\": \"b\"}"))
+                    .get();
+            producer.send(new ProducerRecord<>("events", "{\"shop\": \"a\", \"id\": 2}", null))
+                    .get();
+
+            rig.awaitRows("SELECT shop || id FROM events ORDER BY 1", "a1", "b1");
+        }
     }
 
     private static String graph(String columns) {

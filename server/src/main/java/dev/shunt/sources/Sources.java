@@ -271,7 +271,7 @@ public final class Sources implements SourceHost {
         for (ChangedTable table : tables) {
             record = table.applyTo(record);
             if (table.isCopied() && record.spec().kind() == SourceSpec.Kind.POSTGRES) {
-                record = PostgresReader.withoutFillOf(table.newId(), record);
+                record = PostgresReader.withNewKey(table, record);
             }
         }
         return record;

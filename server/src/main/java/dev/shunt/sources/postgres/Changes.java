@@ -198,7 +198,7 @@ final class Changes {
     }
 
     private static boolean hasKeyOf(Origin origin, PgOutputMessage.Relation relation) {
-        return relation.key().isEmpty() || relation.key().equals(origin.key());
+        return relation.key().isEmpty() || relation.key().containsAll(origin.key());
     }
 
     private Optional<Table> followed(long oid) {

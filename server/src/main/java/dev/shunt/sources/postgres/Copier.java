@@ -120,7 +120,7 @@ final class Copier {
             Coverage found = origin.coverage();
             Coverage.Reading now = origin.read(server.catalog(), found);
             if (found.gapBefore(now).isPresent()
-                    || !found.hasSameStructureAs(now)
+                    || !found.hasSameStructureAs(now, origin.key())
                     || !found.columns().equals(now.coverage().columns())
                     || !origin.read(snapshot, found).coverage().equals(now.coverage())) {
                 throw Halt.restarting(origin.name() + " was altered as its copy began");

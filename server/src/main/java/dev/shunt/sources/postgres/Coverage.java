@@ -1,14 +1,18 @@
 package dev.shunt.sources.postgres;
 
+import dev.shunt.value.Since;
 import java.util.Collection;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * What in the server's catalog makes a table's stream complete. The stream says nothing when this changes, so it is
@@ -32,6 +36,7 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
      * @param withdrawals a count that moves if the table may have had another row filter for a while
      * @param lastWithdrawn while the server keeps a deleted entry of a publication that may have given it one, the highest OID of any
      *     deleted entry. Unlike a count, it rises with the next though an earlier one is cleaned up.
+     * @param uniqueKeys absent if an earlier release noted it, or a connector's heartbeat
      */
     record Structure(
             String key,
@@ -39,7 +44,12 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
             Map<String, String> types,
             Optional<Map<Long, List<Long>>> lineage,
             Optional<Long> withdrawals,
-            Optional<Long> lastWithdrawn) {}
+            Optional<Long> lastWithdrawn,
+            @Since(6) Optional<Map<Long, UniqueKey>> uniqueKeys) {
+        Structure with(Map<String, String> otherTypes, Optional<Map<Long, UniqueKey>> otherKeys) {
+            return new Structure(key, attachments, otherTypes, lineage, withdrawals, lastWithdrawn, otherKeys);
+        }
+    }
 
     /**
      * How the catalog stood at one time.
@@ -79,6 +89,73 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
 
     /** False if the name or the key is another's, or a partition has left, if only for a while, or has unsent rows. */
     boolean hasSameStructureAs(Reading later) {
+        return hasSameIdentityAs(later.coverage) && hasSameTablesAs(later);
+    }
+
+    /** The same for a table with this key here. It may be another's on the server, as long as one index has kept it unique all along. */
+    boolean hasSameStructureAs(Reading later, Set<String> key) {
+        if (uniqueKeys().isEmpty() || later.coverage.uniqueKeys().isEmpty()) {
+            return hasSameStructureAs(later);
+        }
+        Map<Long, UniqueKey> before = uniqueKeysOn(key);
+        Map<Long, UniqueKey> after = later.coverage.keysOnNumbers(columnNumbers(key));
+        // A fill goes on from its last key, so it must find the columns in the same order.
+        boolean hasSameOrder =
+                (hasSameIdentityAs(later.coverage) && before.keySet().equals(after.keySet()))
+                        || Stream.concat(before.values().stream(), after.values().stream())
+                                        .map(UniqueKey::columns)
+                                        .distinct()
+                                        .count()
+                                == 1;
+        return !Collections.disjoint(before.keySet(), after.keySet()) && hasSameOrder && hasSameTablesAs(later);
+    }
+
+    private boolean hasSameIdentityAs(Coverage later) {
+        return structure.map(Structure::key).equals(later.structure.map(Structure::key));
+    }
+
+    private Map<Long, UniqueKey> uniqueKeys() {
+        return structure.flatMap(Structure::uniqueKeys).orElse(Map.of());
+    }
+
+    Map<Long, UniqueKey> uniqueKeysOn(Collection<String> names) {
+        return keysOnNumbers(columnNumbers(names));
+    }
+
+    private Map<Long, UniqueKey> keysOnNumbers(Set<Integer> numbers) {
+        var keys = new TreeMap<>(uniqueKeys());
+        keys.values().removeIf(key -> !key.isOn(numbers));
+        return keys;
+    }
+
+    private Set<Integer> columnNumbers(Collection<String> names) {
+        return names.stream().map(name -> columns.getOrDefault(name, 0)).collect(Collectors.toSet());
+    }
+
+    /** These columns in the order of an index that keeps them unique, if there is one. */
+    Optional<List<String>> asIndexed(Collection<String> names) {
+        return uniqueKeysOn(names).values().stream()
+                .findFirst()
+                .map(key -> names.stream()
+                        .sorted(Comparator.comparing(name -> key.columns().indexOf(columns.get(name))))
+                        .toList());
+    }
+
+    Coverage withUniqueKeys(Map<Long, UniqueKey> keys) {
+        return new Coverage(membership, files, columns, structure.map(old -> old.with(old.types, Optional.of(keys))));
+    }
+
+    /** The keys that an earlier reading had too have held since this one's place at the latest. */
+    Coverage datingKeysOf(Coverage earlier, long place) {
+        var keys = new TreeMap<>(uniqueKeys());
+        keys.replaceAll((id, key) -> earlier.uniqueKeys().containsKey(id)
+                ? new UniqueKey(
+                        key.columns(), earlier.uniqueKeys().get(id).since().or(() -> Optional.of(place)))
+                : key);
+        return withUniqueKeys(keys);
+    }
+
+    private boolean hasSameTablesAs(Reading later) {
         return later.hasItsName
                 && later.unsent.isEmpty()
                 && hasSameLineageAs(later.coverage)
@@ -86,7 +163,6 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
                         .flatMap(Structure::withdrawals)
                         .equals(later.coverage.structure.flatMap(Structure::withdrawals))
                 && later.coverage.lastWithdrawn() <= lastWithdrawn()
-                && structure.map(Structure::key).equals(later.coverage.structure.map(Structure::key))
                 && later.coverage
                         .attachments()
                         .entrySet()
@@ -131,12 +207,7 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
             numbers.put(name, later.columns.get(name));
             types.compute(name, (_, _) -> later.typeOf(name).orElse(null));
         }
-        return new Coverage(
-                membership,
-                files,
-                numbers,
-                structure.map(old -> new Structure(
-                        old.key, old.attachments, types, old.lineage, old.withdrawals, old.lastWithdrawn)));
+        return new Coverage(membership, files, numbers, structure.map(old -> old.with(types, old.uniqueKeys)));
     }
 
     private Optional<String> typeOf(String column) {

@@ -175,7 +175,8 @@ final class GapWatch {
                     && written.stream()
                             .filter(write -> write.table == origin.oid())
                             .allMatch(write -> isKept(write, earlier, reading));
-            next = next.with(origin.target(), position.copyOf(origin.target()).after(reading, sameRows, origin));
+            next = next.with(
+                    origin.target(), position.copyOf(origin.target()).after(reading, readings.lsn, sameRows, origin));
         }
         written.clear();
         layouts.clear();

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import org.postgresql.PGConnection;
@@ -27,7 +28,11 @@ final class KeyRanges implements AutoCloseable {
 
     KeyRanges(Server server, Origin origin, long maxRecordBytes) throws SQLException {
         this.origin = origin;
-        key = Origin.identity(server, Long.toString(origin.oid()));
+        List<String> identity = Origin.identity(server, Long.toString(origin.oid()));
+        key = origin.coverage()
+                .asIndexed(origin.key())
+                .filter(_ -> !Set.copyOf(identity).equals(origin.key()))
+                .orElse(identity);
         keyList = key.stream().map(Connections::quote).collect(Collectors.joining(", "));
         connection = server.connectToCopy();
         MessageLimit.impose(connection, maxRecordBytes);

@@ -128,13 +128,16 @@ record Origin(
         List<String[]> onServer = server.query(COLUMNS, table[3], table[0]);
         Match match = match(onServer, name, target.matcher());
         List<String> key = match.fields(target.keyColumns());
-        requireSameKey(server, table[0], name, target, key);
+        long oid = Long.parseLong(table[0]);
+        Coverage coverage = server.catalog().read(oid, name, Coverage.NONE).coverage();
+        if (coverage.uniqueKeysOn(key).isEmpty() || !namesRowsBy(server, table[0], key)) {
+            requireSameKey(server, table[0], name, target, key);
+        }
         requireFitPartitions(server, table[0], name);
         List<String> columns = sharedColumns(onServer, name, match);
         String select = "SELECT %s FROM %s WHERE (%s)"
                 .formatted(
                         columns.stream().map(Connections::quote).collect(Collectors.joining(", ")), table[1], table[2]);
-        long oid = Long.parseLong(table[0]);
         target.learn(CatalogFacts.read(server, oid));
         return new Origin(
                 target,
@@ -145,7 +148,7 @@ record Origin(
                 server.query(MONEY_COLUMNS, table[0]).stream()
                         .collect(Collectors.toMap(column -> column[0], column -> Integer.valueOf(column[1]))),
                 select,
-                server.catalog().read(oid, name, Coverage.NONE).coverage());
+                coverage);
     }
 
     /** Stops as {@link #find} would for want of a column. A table that the server does not publish yet passes. */
@@ -218,6 +221,13 @@ record Origin(
     /** The columns of the table's primary key or replica identity, in their order. */
     static List<String> identity(Server server, String oid) throws SQLException {
         return server.query(IDENTITY, oid).stream().map(row -> row[0]).toList();
+    }
+
+    /** Whether a deletion is sent with all these columns. */
+    private static boolean namesRowsBy(Server server, String oid, List<String> key) throws SQLException {
+        return identity(server, oid).containsAll(key)
+                || !server.query("SELECT 1 FROM pg_class WHERE oid = ?::oid AND relreplident = 'f'", oid)
+                        .isEmpty();
     }
 
     private static void requireSameKey(Server server, String oid, String name, Target target, List<String> key)

@@ -126,7 +126,7 @@ record OriginCatalog(Connection connection, String publication) {
                 Boolean.toString(Origin.isOnly(name)),
                 publication,
                 table);
-        return readingOf(
+        Coverage.Reading reading = readingOf(
                 published,
                 Server.query(
                         connection,
@@ -138,6 +138,11 @@ record OriginCatalog(Connection connection, String publication) {
                         ? Optional.empty()
                         : lastWithdrawn(published.getFirst()[5], published.getFirst()[6], earlier),
                 earlier);
+        return new Coverage.Reading(
+                reading.coverage().withUniqueKeys(UniqueKey.allOf(connection, oid)),
+                reading.hasItsName(),
+                reading.unsent(),
+                reading.writers());
     }
 
     /** The last two are conditions on the table {@code c}. */
@@ -186,7 +191,13 @@ record OriginCatalog(Connection connection, String publication) {
             }
         }
         var structure = new Coverage.Structure(
-                root[2], attachments, types, Optional.of(lineage(root[3])), number(root[4]), lastWithdrawn);
+                root[2],
+                attachments,
+                types,
+                Optional.of(lineage(root[3])),
+                number(root[4]),
+                lastWithdrawn,
+                Optional.empty());
         return new Coverage.Reading(
                 new Coverage(root[0], files, numbers, Optional.of(structure)), "t".equals(root[1]), unsent, writers);
     }

@@ -92,12 +92,12 @@ record Position(
         }
 
         /** It is unfinished again if the server's rows have changed unannounced, as another copy mends that. */
-        Copy after(Coverage.Reading reading, boolean sameRows, Origin origin) {
+        Copy after(Coverage.Reading reading, long place, boolean sameRows, Origin origin) {
             Optional<String> found = coverage.gapBefore(reading);
             Set<String> onServer = reading.coverage().columns().keySet();
             if (found.isEmpty()) {
                 if (!sameRows
-                        || !coverage.hasSameStructureAs(reading)
+                        || !coverage.hasSameStructureAs(reading, origin.key())
                         || !columns.stream()
                                 .filter(onServer::contains)
                                 .allMatch(column -> coverage.hasSameColumnAs(reading.coverage(), column))) {
@@ -105,7 +105,7 @@ record Position(
                 }
                 origin.requireColumnsAmong(onServer);
             }
-            return new Copy(oid, columns, lsn, reading.coverage(), found, fill);
+            return new Copy(oid, columns, lsn, reading.coverage().datingKeysOf(coverage, place), found, fill);
         }
     }
 

@@ -4,6 +4,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.sources.postgres.Position.Copy;
+import dev.shunt.sources.sink.ChangedTable;
 import dev.shunt.sources.sink.ColumnMatcher;
 import dev.shunt.sources.sink.FillPace;
 import dev.shunt.sources.sink.Halt;
@@ -88,17 +89,23 @@ public final class PostgresReader {
                 .isPresent();
     }
 
-    /** For a table that has got another key here. A fill goes by ranges of the key, so a copy takes its place. */
-    public static SourceRecord withoutFillOf(int table, SourceRecord record) {
-        return record.positionAs(Position.class)
-                        .map(position -> position.tables().get(table))
-                        .flatMap(Copy::fill)
-                        .isEmpty()
+    /**
+     * For a table that has been copied under another key. The stream goes on only if that has been unique on the server ever since the
+     * position, or two rows could become one. A fill goes by ranges of the old key. Otherwise the table is copied from the server.
+     */
+    public static SourceRecord withNewKey(ChangedTable table, SourceRecord record) {
+        Optional<Position> position = record.positionAs(Position.class);
+        Copy copy = position.map(found -> found.tables().get(table.newId())).orElse(null);
+        if (copy == null) {
+            return record;
+        }
+        boolean isUnique = table.hasSameKeyColumns()
+                || copy.coverage().uniqueKeysOn(table.newKeyAtOrigin(record)).values().stream()
+                        .flatMap(key -> key.since().stream())
+                        .anyMatch(since -> since <= position.get().lsn());
+        return copy.gap().isPresent() || (isUnique && copy.fill().isEmpty())
                 ? record
-                : record.translate(
-                        Position.class,
-                        position -> position.with(
-                                table, position.tables().get(table).unfinished()));
+                : record.translate(Position.class, found -> found.with(table.newId(), copy.unfinished()));
     }
 
     /** Says which column the server lacks, if it can be asked. {@code tables} are by their names there. */

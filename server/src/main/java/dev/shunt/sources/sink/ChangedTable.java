@@ -12,6 +12,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
@@ -39,6 +40,18 @@ public record ChangedTable(Catalog.Writable before, Catalog.Writable after) {
 
     public boolean isCopied() {
         return oldId() != newId();
+    }
+
+    public boolean hasSameKeyColumns() {
+        return Set.copyOf(new Target(before).keyNames()).equals(Set.copyOf(new Target(after).keyNames()));
+    }
+
+    /** For a record that this has been applied to. A column without a name there has an empty one. */
+    public List<String> newKeyAtOrigin(SourceRecord record) {
+        Map<Integer, String> names = record.columnNames().getOrDefault(newId(), Map.of());
+        return after.store().keyColumns().stream()
+                .map(slot -> names.getOrDefault(slot, ""))
+                .toList();
     }
 
     /** The source goes on from its position, as the table has the same rows. */
