@@ -51,4 +51,4 @@ Only what is sorted after the last piece has begun stays on the heap.
 
 ## What it does not cover
 - Rows whose stored columns do not decide the new one, as in the indexes of joins without keys. All columns would have to be shuffled to tell the rows apart, which is all the work of a build.
-- The deciding columns must be the first ones. Any subset would do if the values of one index key fitted in memory, which a hot key's do not.
+- The deciding columns must be the first ones. Any subset would do if the values of one index key fitted in memory, which a hot key's do not. So a new store has its keys first.

@@ -24,6 +24,8 @@ import java.util.stream.IntStream;
  * <p>A row and its retraction get the same values, so they still cancel. If no row that is left starts as they do, those are NULL.
  */
 public final class TraceWidener implements BatchCursor {
+    private static final long BYTES_OF_A_RANGE = 2 << 20;
+
     private final Trace narrow;
     private final Trace values;
     private final BatchShape wide;
@@ -40,6 +42,11 @@ public final class TraceWidener implements BatchCursor {
     private int nextRun;
     private Growing current;
     private BatchCursor rows = () -> null;
+
+    /** Whether a stored row starts as a row of values does. */
+    private interface RowTest {
+        boolean holds(int row, int value);
+    }
 
     /** @param keepsRun otherwise all its columns are written again */
     private record Growing(Run run, boolean keepsRun, RunStore.Output output) {}
@@ -68,11 +75,7 @@ public final class TraceWidener implements BatchCursor {
     @Override
     public WeightedBatch next() {
         if (ranges == null) {
-            ranges = narrow.split(
-                            PositionRange.ALL,
-                            decidingParts,
-                            Math.ceilDiv(work.sizes().bufferRows(), 2),
-                            work)
+            ranges = narrow.split(PositionRange.ALL, decidingParts, rowsOfARange(), work)
                     .iterator();
         }
         WeightedBatch batch = rows.next();
@@ -112,6 +115,14 @@ public final class TraceWidener implements BatchCursor {
                             : written);
         }
         return trace;
+    }
+
+    /** A range's values are all on the heap at once. */
+    private long rowsOfARange() {
+        long bytes = values.runs().stream().mapToLong(Run::bytes).sum();
+        long rowBytes = 1 + bytes / Math.max(1, values.storedRows());
+        return Math.clamp(
+                BYTES_OF_A_RANGE / rowBytes, 1, Math.ceilDiv(work.sizes().bufferRows(), 2));
     }
 
     private static BitSet leading(int count) {
@@ -183,14 +194,12 @@ public final class TraceWidener implements BatchCursor {
 
         /** For each of some stored rows, the row that has its values. */
         int[] take(WeightedBatch stored) {
-            RowOrder order = narrow.shape().order();
+            RowTest alike = testFor(stored);
             long[] wanted = hashesOf(stored);
             var matches = new int[stored.size()];
             for (int row = 0; row < matches.length; row++) {
                 int slot = slotOf(wanted[row]);
-                while (table[slot] != NONE
-                        && (hashes[table[slot]] != wanted[row]
-                                || order.compare(decidingParts, stored, row, batch, table[slot]) != 0)) {
+                while (table[slot] != NONE && (hashes[table[slot]] != wanted[row] || !alike.holds(row, table[slot]))) {
                     slot = slotOf(slot + 1L);
                 }
                 matches[row] = table[slot];
@@ -201,6 +210,30 @@ public final class TraceWidener implements BatchCursor {
                 }
             }
             return matches;
+        }
+
+        /** Keys are mostly numbers and times, and comparing those part by part would take half of all the time. */
+        private RowTest testFor(WeightedBatch stored) {
+            var left = new long[decidingWidth][];
+            var right = new long[decidingWidth][];
+            for (int column = 0; column < decidingWidth; column++) {
+                if (batch.size() == 0
+                        || !(stored.columns()[column] instanceof Vector.Longs longs
+                                && longs.nulls() == null
+                                && batch.hasLongs(column, longs.form()))) {
+                    return (row, value) ->
+                            narrow.shape().order().compare(decidingParts, stored, row, batch, value) == 0;
+                }
+                left[column] = longs.values();
+                right[column] = ((Vector.Longs) batch.columns()[column]).values();
+            }
+            return (row, value) -> {
+                long difference = 0;
+                for (int column = 0; column < left.length; column++) {
+                    difference |= left[column][row] ^ right[column][value];
+                }
+                return difference == 0;
+            };
         }
 
         Vector select(int column, int[] matches) {
@@ -219,7 +252,7 @@ public final class TraceWidener implements BatchCursor {
         }
 
         void requireUsedUp() {
-            if (weightWithoutValues != 0 || Arrays.stream(untaken).anyMatch(weight -> weight != 0)) {
+            if (weightWithoutValues != 0 || !Arrays.equals(untaken, new long[untaken.length])) {
                 throw new IllegalStateException(
                         "The rows that are to gain columns are not those that the values are for");
             }

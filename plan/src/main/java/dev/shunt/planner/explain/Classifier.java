@@ -124,6 +124,7 @@ public final class Classifier {
             case WIDEN -> "its rows stay, and are indexed again with other columns";
             case INDEX -> "a hidden index is added for its join";
             case COPY -> "what it looks up is copied to the shards of its rows";
+            case KEEP_COPY -> "what it has looked up stays";
             case CHECK, RECHECK -> "its rows are tested before the swap";
             case BUILD -> "its new state is hidden until it is filled";
         };
@@ -135,7 +136,7 @@ public final class Classifier {
             case SET_ASIDE -> "no state holds just those rows";
             case EXTEND -> "an aggregate cannot be computed from those stored";
             case ROLL_UP, PATCHED_ROLL_UP -> "no state holds its aggregates at this grain";
-            case ADD_COLUMNS, WIDEN -> "a column is missing from the index that it reads";
+            case ADD_COLUMNS, WIDEN, KEEP_COPY -> "a column is missing from the index that it reads";
             case INDEX -> "no state is keyed for its join";
             case COPY -> "no copy has all that it looks up";
             case CHECK, RECHECK -> "an expression could fail on a row that is already there";

@@ -13,8 +13,11 @@ import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** An index, a ranking or a check: a store that holds rows as they are fed. */
@@ -90,6 +93,18 @@ public final class RowDesign implements Design {
                 || RowKeys.of(input)
                         .filter(key -> key.stream().allMatch(term -> known.contains(term) || fixed.determines(term)))
                         .isPresent();
+    }
+
+    /** Its columns, with the keys of its rows right after the fixed ones. A column that is added later is then decided by the first few. */
+    public List<Integer> keysFirst() {
+        Set<Term> keys = input.instances().stream()
+                .flatMap(instance -> instance.key().stream().flatMap(List::stream))
+                .flatMap(leaf -> input.classOf(leaf).stream())
+                .collect(Collectors.toSet());
+        return IntStream.range(0, terms.size())
+                .boxed()
+                .sorted(Comparator.comparing(column -> column >= fixedWidth && !keys.contains(terms.get(column))))
+                .toList();
     }
 
     /** Those of a stack. Their expressions read this design's {@link Port}s. */

@@ -34,6 +34,8 @@ public record BuildStep(Part part, Method method, String view, List<Edge> during
         INDEX,
         /** It is a copy of rows beside those that look them up, or the demand or referrers for one. */
         COPY,
+        /** It is such a live one over again, for a store that only gains columns. It shares all its rows. */
+        KEEP_COPY,
         /** It holds the rows that fail. */
         CHECK,
         /** The same, as a fork of a live check that tests the rows which differ. */
@@ -48,7 +50,7 @@ public record BuildStep(Part part, Method method, String view, List<Edge> during
 
         /** Whether the part starts with the rows of a live one. */
         boolean forks() {
-            return this == PATCH || this == RECOMPUTE || this == RECHECK;
+            return this == PATCH || this == RECOMPUTE || this == RECHECK || this == KEEP_COPY;
         }
     }
 

@@ -185,6 +185,9 @@ public final class Transition {
             }
         }
         var all = new ArrayList<>(own);
+        BuildStep.Method ofForks = own.stream().anyMatch(step -> step.method().forks())
+                ? BuildStep.Method.PATCH
+                : BuildStep.Method.KEEP_COPY;
         // A copy that replaces another has readers that did not ask for it.
         for (String view : readers.keySet().stream()
                 .sorted(Comparator.comparing(view -> reuse.live().hasView(view) && !edited.contains(view)))
@@ -200,7 +203,7 @@ public final class Transition {
                         if (!reuse.live().copies().has(id)) {
                             all.add(new BuildStep(
                                     part,
-                                    store.forkOf().isPresent() ? BuildStep.Method.PATCH : BuildStep.Method.COPY,
+                                    store.forkOf().isPresent() ? ofForks : BuildStep.Method.COPY,
                                     view,
                                     meanwhile.edgesInto(part)));
                         }
@@ -352,7 +355,8 @@ public final class Transition {
     /** Why the stores of these steps could be neither patched nor rolled up. Groups and rankings say more about an edit than indexes do. */
     public List<String> premisesLackedBy(List<BuildStep> own) {
         List<Store> stores = own.stream()
-                .filter(step -> step.method() != BuildStep.Method.PATCH && step.method() != BuildStep.Method.COPY)
+                .filter(step -> step.method() != BuildStep.Method.PATCH
+                        && reuse.circuit().has(step.part().store()))
                 .map(step -> reuse.circuit().store(step.part().store()))
                 .filter(store -> !(store instanceof Store.Check)
                         && !reuse.lackingFor(store.id()).isEmpty())

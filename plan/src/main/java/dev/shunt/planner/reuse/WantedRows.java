@@ -108,8 +108,18 @@ record WantedRows(RowDesign design, List<RowDesign.Column> columns, List<Edge> e
     }
 
     PlacedStore create(Method method, String view) {
-        return create(
-                Optional.empty(), IntStream.range(0, columns().size()).boxed().toList(), method, view);
+        // A check's columns are shown in their order.
+        List<Integer> inOrder = design.shape() instanceof Store.Check
+                ? IntStream.range(0, columns.size()).boxed().toList()
+                : design.keysFirst();
+        return create(Optional.empty(), inverse(inOrder), method, view);
+    }
+
+    /** From the place of each column to the column in each place, or back. */
+    static List<Integer> inverse(List<Integer> permutation) {
+        return IntStream.range(0, permutation.size())
+                .mapToObj(permutation::indexOf)
+                .toList();
     }
 
     /** A store that is owed all its rows, and has each column in the given position. */
@@ -118,9 +128,7 @@ record WantedRows(RowDesign design, List<RowDesign.Column> columns, List<Edge> e
         reuse.put(
                 Stores.widened(Stores.like(design.shape(), id, List.of(), Optional.empty()), widening),
                 label(id, positions));
-        List<Edge> arranged = edgesGiving(IntStream.range(0, positions.size())
-                .mapToObj(positions::indexOf)
-                .toList());
+        List<Edge> arranged = edgesGiving(inverse(positions));
         reuse.add(
                 new BuildStep(
                         Part.whole(id),

@@ -159,9 +159,7 @@ final class WidenRows implements ReuseRule<WantedRows> {
 
     /** Empty also if it takes all the old columns, as then as much would be shuffled as for a build. */
     private static OptionalInt decidingWidth(RowDesign design, List<Integer> positions, int width) {
-        List<Integer> inOrder = IntStream.range(0, positions.size())
-                .mapToObj(positions::indexOf)
-                .toList();
+        List<Integer> inOrder = WantedRows.inverse(positions);
         return IntStream.range(Math.max(1, design.fixedWidth()), width)
                 .filter(count -> design.decides(inOrder.subList(0, count), inOrder.subList(width, inOrder.size())))
                 .findFirst();
