@@ -51,3 +51,5 @@ With backfills of about a second, the command was a third of a change. Medians o
 The three libraries start side by side, so we did not try leaving out only one. `PlainArguments` and `PlainJson` read the same annotations as
 the libraries, take only plain input, and leave all else to them. Tests hold each to its library's result. The mapper also took 130-150 ms after
 the swap, to read the reply. What is left is the driver, the proxies behind annotations, and the quick compiler.
+
+Since then the driver's locale data, those proxies and the shapes of the reply are loaded on other threads, while the command connects and waits. By a profile they were 30 to 45 ms of about 200. We did not time that alone on a quiet machine.

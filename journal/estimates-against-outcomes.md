@@ -41,18 +41,24 @@ In [that run](results/parcels-3B-49354715-timelines.txt) 5 of 10 estimates were 
 
 **The counts were right.** On one thread, counted steps were 0.6 to 1.3 times the processor time for the large changes of `parcels`. Scaled to 3 billion rows they give 12,500 core-seconds for the first build and 5,600 for change 11, against 10,907 and 4,781.
 
-We infer that the timing of expressions differed, though that run did not record it. A glance gives code 30 ms to warm up, and its timed steps were up to 8 times a close look's. A cluster expected four fifths of them to go away only until its first seconds of work.
-The changes without timed steps were put at 1.4 to 1.7 times the figures below, and three of those with them at 2.8 to 3.5. So a glance now always makes that allowance, and times for 0.1 s at most, where it took 0.6.
+**The cores were wrong.** The first guess gave each host the coordinator's cores, and those machines had a zone for their host: 12 cores, where there were 160. Three runs put the first build at 1,996, 2,084 and 2,074 s,
+too alike for anything that is timed or learnt. With samples drawn from the generator at 3 billion rows, the model gives 154 s on 160 cores, and so 2,050 on 12. The build took 169 to 276 s.
+
+The error lasted, as the benchmark's first migration only scans. It may not raise the speed, so it was learnt as proof of the guess. By the weights, the change after the first build was still put at 3 times its work, as those runs show.
+The guess now counts the cores that the nodes report (`MachineSpeedTest`). By the same arithmetic the first build's bound falls from 12,200 s to about 900. **It was not run on those machines.**
+
+**We first blamed the timing of expressions,** and mended that too. A glance gave code 30 ms to warm up, and its timed steps were up to 8 times a close look's. A cluster expected four fifths of them to go away only until its first seconds of work.
+A glance now always makes that allowance, and times for 0.1 s at most, where it took 0.6.
 
 | Seconds | First build | 02 | 04 | 05 | 06 | 08 | 09 | 10 | 11 | 12 |
 |---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
 | Taken on forty machines | 200 | 13.8 | 13.0 | 37 | 26 | 24 | 10.8 | 14.0 | 94 | 4.5 |
 | Expected there | 1,996 | 34 | 17 | 153 | 107 | 35 | 18 | 16 | 270 | 3.0 |
-| A glance at 1M rows that each stand for 3,000, on 160 shards, with epochs of 1.6 s | 261 | 12.3 | 10.1 | 48 | 30 | 20 | 12.9 | 11.8 | 197 | 3.8 |
+| A glance at 1M rows that each stand for 3,000, on 160 shards and cores, with epochs of 1.6 s | 261 | 12.3 | 10.1 | 48 | 30 | 20 | 12.9 | 11.8 | 197 | 3.8 |
 
-The last line has 9 of 10 within a factor of 2, but it is a model run, with the first guess of the speed. **It was not run on those machines,** and the first build there had the allowance already, so its error is not explained.
+The last line has 9 of 10 within a factor of 2, but it is a model run, with the first guess of the speed.
 
-**Bounds are not tighter.** On such a cluster they multiply the doubt, 3 to 6, by a share of an eighth, where backfills really kept about four fifths. That eighth is all that the credits guarantee once writes fill the cores.
+**Under full traffic bounds are still 6 to 16 times the estimate.** They multiply the doubt, 3 to 6, by a share of an eighth, where backfills really kept about four fifths. That eighth is all that the credits guarantee once writes fill the cores.
 A bound of 4 times the outcome needs a change with a window to take its share from the writers, which nothing does today.
 
 ## Planning offline

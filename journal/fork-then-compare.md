@@ -104,7 +104,7 @@ Laying out is still 59%, and placing 35%, which is done twice if a fork turns ou
 
 From `apply` to live, the same formula took 72 s and now 34 s, on one node with empty tables. Each was one run while the machine had twice as many threads as cores; the node's processor time was 111 s and 88 s.
 **The goal of 3 s is missed by far.** Of the 34 s, 15 are planning, 12 the epochs of backfills that have no rows but follow one another, and 2 each the estimate and the checks.
-Next: lay out only the views whose forms change, and finish at once a backfill whose sources do not differ.
+[Laying out only what an edit reaches](what-an-edit-reaches.md#reaching-by-stores-and-not-by-tables) and [cheaper stages](short-stages.md) came later, and do not reach it either.
 
 ## Tests
 `RandomEditsTest` ran 120 new chains of 12 edits without a wrong answer. It computed groups, indexes and rankings again into forks in 55, 62 and 9 plans, with 14, 21 and 2 failovers among those.

@@ -14,3 +14,19 @@ In the same run a backfill of 0.15 core-seconds lasted 46 s. Each node ran the s
 | A scan of at most a sixteenth of the rows of the migration's longest goes first. Copies of under a thousandth of their room need no admission | By counts: it is computed before half of the long scan is read, where it was not begun (`ShortScansTest`) |
 
 The other half of the 21 s is the rest of the epoch that is running when a long stage ends.
+
+## Deep graphs
+An edit near the root of `HardGraph`'s 500 views has thousands of backfills and no rows. Its stages were not waiting for epochs, which take about 10 ms when empty. Each epoch went through all pairs of backfills, on the coordinator and on every shard.
+That is linear now. One node, one edit, processor seconds on an overloaded machine:
+
+| | Before | After |
+|---|--:|--:|
+| The coordinator's loop | 9.2 | 1.7 |
+| Shards | 4.0 | 2.3 |
+
+**The goal of 3 s is still missed by far, and planning stands in the way:** 12 to 16 s of one thread there, for an edit that changes 317 to 382 views. The first layout is 45% of that, and is spread thinly over the searches for join orders and lookups.
+Placing is a third, as it is done twice if a fork has no patched reader. Neither can use a second core, since each view's choices depend on all before it.
+
+## Not built
+- **Stages inside one epoch,** each starting from its predecessor's result. It would save an empty epoch for each stage: 10 ms on one node, and mostly 40 to 150 on forty machines. It needs a timer in the engine, ids below the epoch's, and a second way to catch up.
+- **The estimate beside the build.** It is about 0.08 s of a small change, and 3% on forty machines. But it chooses between a fork and a second copy, and refuses what would fill a disk. Another plan in mid-flight costs a new generation, of a second or more, and a refusal would become a rollback.

@@ -39,6 +39,19 @@ public record Capacity(ProcessorTimes.Cores cores, double sumsPerSecond, double 
                 .average();
     }
 
+    /** How many the nodes can use at once. Those that they share count once. */
+    public static int coresOf(Map<NodeId, Capacity> nodes) {
+        return nodes.values().stream()
+                .map(Capacity::cores)
+                .collect(groupingBy(ProcessorTimes.Cores::id))
+                .values()
+                .stream()
+                .mapToInt(shared -> Math.min(
+                        shared.getFirst().count(),
+                        shared.stream().mapToInt(ProcessorTimes.Cores::quota).sum()))
+                .sum();
+    }
+
     private double speedOfACore() {
         return sumsPerSecond * Math.pow(1 - stolen, CROWDING);
     }

@@ -3,7 +3,6 @@ package dev.shunt.estimate;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
-import dev.shunt.topology.ClusterShape;
 import java.util.List;
 
 /**
@@ -59,17 +58,13 @@ public record Speed(
     /** A shorter migration is mostly overhead. */
     private static final double LEAST_SECONDS_THAT_SHOW = 2;
 
-    /** {@code history} has the oldest first. Each host is taken to have as many {@code cores} as this one. */
-    public static Speed learntFrom(List<MigrationReport> history, ClusterShape shape, int cores) {
-        return learntFrom(history, Math.min(1, (double) cores * shape.hostCount(shape.staying()) / shape.shardCount()));
-    }
-
     /** With a core for each shard. */
     static Speed learntFrom(List<MigrationReport> history) {
         return learntFrom(history, 1);
     }
 
-    private static Speed learntFrom(List<MigrationReport> history, double coresPerShard) {
+    /** {@code history} has the oldest first. */
+    public static Speed learntFrom(List<MigrationReport> history, double coresPerShard) {
         double guess = coresPerShard * FIRST_GUESS.stepsPerSecond;
         var rate = new Mean(guess, WEIGHT_OF_GUESS);
         var overhead = new Mean(FIRST_GUESS.overheadSeconds, 1);

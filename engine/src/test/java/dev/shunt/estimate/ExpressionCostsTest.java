@@ -11,8 +11,6 @@ import dev.shunt.change.Phase;
 import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.planner.Plan;
 import dev.shunt.testing.BrokenPromise;
-import dev.shunt.testing.Shapes;
-import dev.shunt.topology.ClusterShape;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -161,8 +159,7 @@ class ExpressionCostsTest {
     /** The second of those changes, on a cluster that has not yet shown how slow it is. */
     @Test
     void theFirstBoundCoversASlowClusterToo() {
-        Speed speed = Speed.learntFrom(
-                List.of(), new ClusterShape(Shapes.onHosts("aaa").peers(), 48), 4);
+        Speed speed = Speed.learntFrom(List.of(), 4.0 / 48);
         double slowness = Speed.FIRST_GUESS.stepsPerSecond() / speed.stepsPerSecond();
 
         // Of the 4.2 s that a core for each shard was expected to take, 1.5 were work, and the rest overhead and cold
@@ -173,8 +170,7 @@ class ExpressionCostsTest {
     /** The same change and time, where each shard has a core of its own that is a twelfth as fast. */
     @Test
     void andOneOfSlowCoresThatHaveBeenMeasured() {
-        Speed speed = Speed.learntFrom(
-                List.of(), new ClusterShape(Shapes.onHosts("aaa").peers(), 48), 48);
+        Speed speed = Speed.learntFrom(List.of(), 1);
 
         assertThat(CostModel.upperSeconds(4.2, 0, speed.onCores(1.0 / 12))).isGreaterThan(33.1);
         assertThat(speed.onCores(0.25)).isEqualTo(speed);
@@ -186,8 +182,7 @@ class ExpressionCostsTest {
             value = "A first change passes its bound on slow cores that have not been measured",
             withExceptions = BrokenPromise.class)
     void andOneOfSlowCores() {
-        Speed speed = Speed.learntFrom(
-                List.of(), new ClusterShape(Shapes.onHosts("aaa").peers(), 48), 48);
+        Speed speed = Speed.learntFrom(List.of(), 1);
 
         promised(() -> assertThat(CostModel.upperSeconds(4.2, 0, speed)).isGreaterThan(33.1));
     }

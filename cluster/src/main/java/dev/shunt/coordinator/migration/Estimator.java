@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.change.Budget;
+import dev.shunt.change.MigrationReport;
 import dev.shunt.coordinator.epoch.TrafficMeter;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.dataflow.StoreId;
@@ -13,7 +14,6 @@ import dev.shunt.estimate.Remedies;
 import dev.shunt.estimate.RetainedState;
 import dev.shunt.estimate.Scope;
 import dev.shunt.estimate.SourceFillCost;
-import dev.shunt.estimate.Speed;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.ExpressionTimer;
 import dev.shunt.estimate.sample.SampleLimit;
@@ -52,17 +52,17 @@ final class Estimator {
             Plan plan,
             Scope scope,
             Budget budget,
-            Speed speed,
+            List<MigrationReport> history,
             KeyCounter keys,
             List<StoreId> compared,
             SourceFillCost fills) {
         Candidate comparing() {
-            return new Candidate(plan, scope, budget, speed, keys, scope.sampledToCompare(), fills);
+            return new Candidate(plan, scope, budget, history, keys, scope.sampledToCompare(), fills);
         }
 
         /** Each plan for one change has the same fills, but for a rebuild, which has none. */
         Candidate with(SourceFillCost cost) {
-            return new Candidate(plan, scope, budget, speed, keys, compared, cost);
+            return new Candidate(plan, scope, budget, history, keys, compared, cost);
         }
     }
 
@@ -85,8 +85,7 @@ final class Estimator {
                 plan,
                 new Scope(journal.live(), plan),
                 budget,
-                Speed.learntFrom(
-                        journal.history().reports(), term.shape(), term.loop().cores()),
+                journal.history().reports(),
                 keys,
                 List.of(),
                 SourceFillCost.NONE);
@@ -191,7 +190,7 @@ final class Estimator {
             }
             LOG.warn("could not estimate a migration", failure);
             return new Ruling(
-                    Forecast.blind(candidate.speed),
+                    Forecast.blind(surveyor.speedAfter(candidate.history)),
                     List.of(),
                     List.of(),
                     ForkChoice.ALL_FORKS,
@@ -209,7 +208,7 @@ final class Estimator {
                 candidate.plan,
                 candidate.scope,
                 observed,
-                surveyor.onTheseMachines(candidate.speed),
+                surveyor.speedAfter(candidate.history),
                 candidate.budget,
                 timer);
         Forecast forecast = model.forecast();

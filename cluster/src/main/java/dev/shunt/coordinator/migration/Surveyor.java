@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.change.MigrationReport;
 import dev.shunt.coordinator.epoch.TrafficMeter;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
@@ -17,7 +18,6 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.OptionalDouble;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
@@ -30,7 +30,7 @@ public final class Surveyor {
     private final LeaderTerm term;
     private final Roster roster;
     private final TrafficMeter meter;
-    private volatile OptionalDouble usualCoresOfAShard = OptionalDouble.empty();
+    private volatile Map<NodeId, Capacity> capacities = Map.of();
 
     /** {@code complete} if every shard was sampled. Otherwise those that were stand for the others. */
     record Survey(Observations observations, boolean complete) {}
@@ -43,7 +43,7 @@ public final class Surveyor {
 
     /** Call it on the loop. It does not fail. */
     CompletableFuture<Survey> survey(List<StoreId> stores, Depth depth) {
-        usualCoresOfAShard = measureCores();
+        capacities = reportedCapacities();
         var request = new ToWorker.TakeSamples(stores, depth);
         var calls = new ArrayList<CompletableFuture<ToWorker.Samples>>();
         for (NodeId node : term.state().generation().members()) {
@@ -69,18 +69,15 @@ public final class Surveyor {
         return meter.traffic(term.loop().now());
     }
 
-    /** That speed, on the machines as the last survey found them. Safe from any thread. */
-    Speed onTheseMachines(Speed learnt) {
-        OptionalDouble cores = usualCoresOfAShard;
-        return cores.isPresent() ? learnt.onCores(cores.getAsDouble()) : learnt;
+    /** On the machines as the last survey found them. Safe from any thread. */
+    Speed speedAfter(List<MigrationReport> history) {
+        return MachineSpeed.of(history, term.shape(), term.loop().cores(), capacities);
     }
 
-    private OptionalDouble measureCores() {
-        var capacities = new TreeMap<NodeId, Capacity>();
-        roster.reports().forEach((node, report) -> report.capacity().ifPresent(own -> capacities.put(node, own)));
-        return Capacity.usualCoresOfAShard(
-                capacities,
-                (double) term.shape().shardCount() / term.shape().staying().size());
+    private Map<NodeId, Capacity> reportedCapacities() {
+        var reported = new TreeMap<NodeId, Capacity>();
+        roster.reports().forEach((node, report) -> report.capacity().ifPresent(own -> reported.put(node, own)));
+        return reported;
     }
 
     /** On the node that has least. */
