@@ -4,7 +4,6 @@ import dev.shunt.value.LongForm;
 import dev.shunt.value.Type;
 import dev.shunt.value.Values;
 import dev.shunt.value.vector.Batch;
-import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.Utf8Results;
 import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
@@ -15,6 +14,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.function.IntPredicate;
+import java.util.stream.IntStream;
 
 /** Three-valued logic, comparisons and conditionals, for batches. */
 final class LogicKernels {
@@ -23,7 +23,7 @@ final class LogicKernels {
     static final int EQUAL = 2;
     static final int GREATER = 4;
 
-    private static final long[] ALL_TRUE = Vectors.truths(Vector.repeating(true), Vector.MOST_ROWS);
+    private static final long[] ALL_TRUE = Vectors.always(true).values();
 
     private LogicKernels() {}
 
@@ -47,12 +47,25 @@ final class LogicKernels {
                 || left.form().kind() != right.form().kind()) {
             return compareObjects(outcomes, one, other, size);
         }
+        return new Longs(
+                LongForm.BOOLEAN, compare(outcomes, first, second, size), NumberKernels.eitherNull(left, right, size));
+    }
+
+    /** It has only operations on longs that the compiler does for several rows at once. */
+    private static long[] compare(int outcomes, long[] first, long[] second, int size) {
+        long ifEqual = (outcomes & EQUAL) / EQUAL;
+        long ifGreater = (outcomes & GREATER) / GREATER;
+        long turnedByUnequal = ifEqual ^ ifGreater;
+        long turnedByLess = ifGreater ^ (outcomes & LESS);
         var results = new long[size];
         for (int row = 0; row < size; row++) {
-            int order = KeyOrder.lessMask(first[row], second[row]) - KeyOrder.lessMask(second[row], first[row]);
-            results[row] = (outcomes >> (1 + order)) & 1;
+            long bits = first[row] ^ second[row];
+            long difference = first[row] - second[row];
+            long less = (difference ^ (bits & (difference ^ first[row]))) >>> (Long.SIZE - 1);
+            long unequal = (bits | -bits) >>> (Long.SIZE - 1);
+            results[row] = ifEqual ^ (unequal & turnedByUnequal) ^ (less & turnedByLess);
         }
-        return new Longs(LongForm.BOOLEAN, results, NumberKernels.eitherNull(left, right, size));
+        return results;
     }
 
     /** Null unless one is in bytes already, and the other is of short texts too. */
@@ -128,10 +141,21 @@ final class LogicKernels {
         long flip = deciding ? 0 : 1;
         return batch -> {
             int size = batch.size();
+            int first = 0;
+            while (first < operands.size()
+                    && Vectors.isAlways(!deciding, operands.get(first).kernel().apply(batch))) {
+                first++;
+            }
+            if (first >= operands.size() - 1) {
+                return operands.getLast().kernel().apply(batch);
+            }
             var decided = new long[size];
             boolean[] unknown = null;
-            for (Lazy each : operands) {
+            for (Lazy each : operands.subList(first, operands.size())) {
                 Vector operand = each.where(batch, row -> decided[row] == 0);
+                if (Vectors.isAlways(!deciding, operand)) {
+                    continue;
+                }
                 long[] truths = Vectors.truths(operand, size);
                 boolean[] nulls = nullsOf(operand, size);
                 if (nulls == null) {
@@ -189,6 +213,9 @@ final class LogicKernels {
 
     static Kernel not(KernelOperands o) {
         return o.unary(0, (truth, size) -> {
+            if (Vectors.isAlways(true, truth) || Vectors.isAlways(false, truth)) {
+                return Vectors.always(!truth.isTrue(0));
+            }
             long[] values = truth.values();
             var results = new long[size];
             for (int row = 0; row < size; row++) {
@@ -202,8 +229,11 @@ final class LogicKernels {
         Kernel operand = o.get(0);
         return batch -> {
             boolean[] nulls = nullsOf(operand.apply(batch), batch.size());
+            if (nulls == null) {
+                return Vectors.always(false);
+            }
             var results = new long[batch.size()];
-            for (int row = 0; nulls != null && row < results.length; row++) {
+            for (int row = 0; row < results.length; row++) {
                 results[row] = nulls[row] ? 1 : 0;
             }
             return new Longs(LongForm.BOOLEAN, results, null);
@@ -213,6 +243,26 @@ final class LogicKernels {
     /** A result is evaluated only for the rows that take it, as its condition often guards against a costly failure. */
     static Kernel choice(KernelOperands o) {
         List<Lazy> arguments = Lazy.allOf(o);
+        return arguments.size() == 3 ? orEither(arguments, choiceByRow(o, arguments)) : choiceByRow(o, arguments);
+    }
+
+    /** A condition that is the same for all rows leaves nothing to choose. The batch remembers it for the other kernel. */
+    private static Kernel orEither(List<Lazy> arguments, Kernel byRow) {
+        return batch -> {
+            Vector condition = arguments.getFirst().kernel().apply(batch);
+            if (Vectors.isAlways(true, condition) || Vectors.isAlways(false, condition)) {
+                return arguments.get(condition.isTrue(0) ? 1 : 2).kernel().apply(batch);
+            }
+            return byRow.apply(batch);
+        };
+    }
+
+    private static Kernel choiceByRow(KernelOperands o, List<Lazy> arguments) {
+        if (IntStream.range(0, o.count())
+                .filter(at -> at % 2 == 1 || at == o.count() - 1)
+                .allMatch(at -> o.call().argument(at) instanceof Expression.Constant)) {
+            return choiceOfConstants(o, arguments);
+        }
         if (o.count() == 3 && o.call().arguments().stream().skip(1).noneMatch(Expression.Call.class::isInstance)) {
             return choiceOfValues(o.get(0), o.get(1), o.get(2));
         }
@@ -242,7 +292,36 @@ final class LogicKernels {
         };
     }
 
-    /** Between two columns or constants, as in most aggregates with a FILTER. */
+    /** As in a classification, and in most aggregates with a FILTER. Each row gets the number of its result. */
+    private static Kernel choiceOfConstants(KernelOperands o, List<Lazy> arguments) {
+        int last = o.count() / 2;
+        var constants = new Object[last + 1];
+        Arrays.setAll(constants, number -> o.constant(Math.min(2 * number + 1, o.count() - 1)));
+        Vector results = Vectors.of(constants, constants.length);
+        return batch -> {
+            var numbers = new int[batch.size()];
+            boolean anyOpen = true;
+            for (int number = 0; number < last && anyOpen; number++) {
+                int open = number;
+                Vector condition = arguments.get(2 * number).where(batch, row -> numbers[row] == open);
+                anyOpen = passOn(numbers, open, Vectors.truths(condition, numbers.length));
+            }
+            return Vectors.withOneScale(results.select(numbers, numbers.length), numbers.length);
+        };
+    }
+
+    /** Gives the next number to the rows that have this one, and fail its condition. Returns whether there are any. */
+    private static boolean passOn(int[] numbers, int open, long[] truths) {
+        int any = 0;
+        for (int row = 0; row < numbers.length; row++) {
+            int passes = (open - 1 - numbers[row]) >>> (Integer.SIZE - 1) & ~(int) truths[row];
+            numbers[row] += passes;
+            any |= passes;
+        }
+        return any != 0;
+    }
+
+    /** Between two columns or constants. */
     private static Kernel choiceOfValues(Kernel condition, Kernel ifTrue, Kernel otherwise) {
         return batch -> {
             long[] truths = Vectors.truths(condition.apply(batch), batch.size());

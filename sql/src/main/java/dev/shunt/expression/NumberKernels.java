@@ -205,12 +205,13 @@ final class NumberKernels {
     }
 
     static boolean areBetween(long least, long greatest, long[] values, int size) {
+        long lowest = least;
+        long highest = greatest;
         for (int row = 0; row < size; row++) {
-            if (values[row] < least || values[row] > greatest) {
-                return false;
-            }
+            lowest = Math.min(lowest, values[row]);
+            highest = Math.max(highest, values[row]);
         }
-        return true;
+        return lowest == least && highest == greatest;
     }
 
     /** The digits at a scale that is no smaller than their own, or null if they do not fit. */

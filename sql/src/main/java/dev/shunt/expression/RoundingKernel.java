@@ -115,6 +115,6 @@ final class RoundingKernel {
                 return null;
             }
         }
-        return new Vector.Decimals(results, scales);
+        return Vectors.withOneScale(new Vector.Decimals(results, scales), size);
     }
 }

@@ -2,6 +2,7 @@ package dev.shunt.expression.vector;
 
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
+import dev.shunt.value.vector.Vectors;
 
 /** A constant. Its vector grows with the batches that ask for it, as a graph has thousands, and most of them see only a few rows at a time. */
 final class Repeated implements VectorEvaluator {
@@ -18,6 +19,9 @@ final class Repeated implements VectorEvaluator {
 
     @Override
     public Vector evaluate(Batch batch) {
+        if (value instanceof Boolean truth) {
+            return Vectors.always(truth);
+        }
         Copies copies = kept;
         if (copies == null || copies.rows < batch.size()) {
             int rows = Math.max(LEAST_ROWS, Integer.highestOneBit(batch.size() - 1) << 1);

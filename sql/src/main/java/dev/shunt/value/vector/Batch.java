@@ -119,6 +119,9 @@ public final class Batch {
 
     /** The rows for which a condition is TRUE. */
     public Batch where(Vector condition) {
+        if (Vectors.isAlways(true, condition)) {
+            return this;
+        }
         long[] truths = Vectors.truths(condition, size);
         var wanted = new int[size];
         int count = 0;

@@ -8,6 +8,7 @@ import java.math.BigDecimal;
 import java.util.Arrays;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /** Makes vectors of any length. */
 public final class Vectors {
@@ -16,7 +17,23 @@ public final class Vectors {
 
     private static final Vector NULLS = new Vector.Coded(new Object[1], new int[Vector.MOST_ROWS]);
 
+    private static final long[] ONES =
+            LongStream.generate(() -> 1).limit(Vector.MOST_ROWS).toArray();
+    private static final Vector.Longs TRUE = new Vector.Longs(LongForm.BOOLEAN, ONES, null);
+    private static final Vector.Longs FALSE = new Vector.Longs(LongForm.BOOLEAN, new long[Vector.MOST_ROWS], null);
+
     private Vectors() {}
+
+    /** One truth for all rows of a batch. Most tests for NULL, and for the row of a lookup, have the same answer throughout. */
+    public static Vector.Longs always(boolean truth) {
+        return truth ? TRUE : FALSE;
+    }
+
+    /** Whether it is known to be that, without a look at its rows. */
+    @SuppressWarnings("ReferenceEquality") // That is how it is known.
+    public static boolean isAlways(boolean truth, Vector condition) {
+        return condition == always(truth);
+    }
 
     /** An array that starts with the numbers from 0 up to {@code count}. It may be shared, and must not be changed. */
     public static int[] ascending(int count) {
@@ -110,6 +127,20 @@ public final class Vectors {
                 yield new Vector.Coded(Arrays.copyOf(few.dictionary(), none + 1), codes);
             }
         };
+    }
+
+    /** Plain longs in the place of numerics that all turn out to have the scale of their form. The quickest paths are those for longs. */
+    public static Vector withOneScale(Vector vector, int size) {
+        if (!(vector instanceof Vector.Decimals(Vector.Longs values, byte[] scales))) {
+            return vector;
+        }
+        int scale = values.form().scale();
+        for (int row = 0; row < size; row++) {
+            if (scales[row] != scale && !values.isNull(row)) {
+                return vector;
+            }
+        }
+        return values;
     }
 
     /** Null if a filter has left none, as the quickest paths are those for vectors without flags. */
