@@ -21,9 +21,11 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.engine.build.BuildOrder;
+import dev.shunt.expression.Expression;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.RandomSizes;
 import java.util.List;
+import java.util.Optional;
 import java.util.Random;
 import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,7 +40,16 @@ class BorrowedScansTest {
     private static final Dataflow LIVE = dataflow(FACTS, OTHERS, FACTS_BY_GROUP, OTHERS_BY_GROUP);
 
     static Stream<Source> sources() {
-        return Stream.of(stored(FACTS_BY_GROUP), joined(JoinKind.FULL, FACTS_BY_GROUP, OTHERS_BY_GROUP));
+        return Stream.of(stored(FACTS_BY_GROUP), joined(JoinKind.FULL, FACTS_BY_GROUP, OTHERS_BY_GROUP), lookedUp());
+    }
+
+    /** Each fact, with the other of its group. */
+    private static Source lookedUp() {
+        var others = new Source.Side(OTHERS.id(), Expression.TRUE, List.of(column(1)));
+        return new Source.LookedUp(
+                new Source.Side(FACTS_BY_GROUP.id(), Expression.TRUE, List.of(column(0))),
+                List.of(new Source.Lookup(others, List.of(column(0)), Optional.empty())),
+                Expression.TRUE);
     }
 
     @ParameterizedTest(name = "{index}")
@@ -67,6 +78,10 @@ class BorrowedScansTest {
                 groups(7, source, column(1), Accumulator.Kind.MINIMUM, column(0)));
 
         for (int epoch = 0; !epoch(rig, transition, random, epoch < 40).filled(); epoch++) {
+            if (source instanceof Source.LookedUp && epoch < 40 && random.nextInt(4) == 0) {
+                // One row that differs touches many facts, in many pieces.
+                var _ = rig.missedEpoch(transition, List.of(row(OTHERS, group(random), random.nextInt(100), 0)), 1);
+            }
             assertThat(epoch).isLessThan(1_000);
             // Not for ever, as the piece with a large group takes longer than most generations.
             if (epoch < 100 && random.nextInt(15) == 0) {

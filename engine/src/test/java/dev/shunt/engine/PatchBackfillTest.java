@@ -30,6 +30,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.Calls;
+import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.storage.memory.MemoryState;
@@ -72,6 +73,7 @@ class PatchBackfillTest {
 
     private final Random random = new Random(1);
     private EngineRig rig = EngineRig.inMemory(2, 3, 1);
+    private List<Store.Derived> derived = DERIVED;
     private int rows;
 
     @ParameterizedTest(name = "{1} of {0} rows, seed {2}")
@@ -103,6 +105,38 @@ class PatchBackfillTest {
         rig.write(transition, writes());
 
         assertMatchesOracle(rig, transition);
+    }
+
+    @Test
+    void followersBorrowPiecesOfADifferenceThroughLookups() {
+        var largest = new Source.Side(MAXIMA.id(), Expression.TRUE, List.of(column(2)));
+        var source = new Source.LookedUp(
+                new Source.Side(INDEX.id(), Expression.TRUE, columns(0, 1)),
+                List.of(new Source.Lookup(largest, columns(0), Optional.empty())),
+                Expression.TRUE);
+        derived = List.of(INDEX, JOINED, MAXIMA, sums(10, source, column(2), column(1)));
+        int loans = 0;
+        for (int seed = 1; seed <= 8; seed++) {
+            rig = EngineRig.inMemory(3, 4, seed).sized(RandomSizes.tiny(seed));
+            load(400);
+            Dataflow transition = transition(30);
+            int loansBefore = 0;
+            for (int epoch = 0; !rig.epoch(transition, List.of(), 40).filled(); epoch++) {
+                assertThat(epoch).isLessThan(1_000);
+                boolean isLast = rig.status().running().stream().anyMatch(each -> each.store() == FORK + 10);
+                loansBefore = isLast ? loansBefore : rig.loans();
+                if (isLast && random.nextInt(8) == 0) {
+                    rig.restart(rig.checkpoint());
+                } else {
+                    rig.saveOnFollowers();
+                }
+            }
+            loans += rig.loans() - loansBefore;
+            rig.finishComputing();
+            assertMatchesOracle(rig, transition);
+            assertThat(rig.bytesHeld()).isZero();
+        }
+        assertThat(loans).isPositive();
     }
 
     @Test
@@ -147,14 +181,14 @@ class PatchBackfillTest {
         rig.fill(transition, Long.MAX_VALUE);
 
         var stores = new ArrayList<>(transition.stores());
-        stores.removeIf(store ->
-                store instanceof Store.Derived derived && derived.inputs().isEmpty());
+        stores.removeIf(
+                store -> store instanceof Store.Derived own && own.inputs().isEmpty());
         assertMatchesOracle(rig, new Dataflow(stores));
     }
 
-    private static Dataflow withOrigins(Dataflow transition, java.util.function.Function<Store.Derived, Store> change) {
+    private Dataflow withOrigins(Dataflow transition, java.util.function.Function<Store.Derived, Store> change) {
         return new Dataflow(transition.stores().stream()
-                .map(store -> store instanceof Store.Derived origin && DERIVED.contains(origin)
+                .map(store -> store instanceof Store.Derived origin && derived.contains(origin)
                         ? change.apply(origin)
                         : store)
                 .toList());
@@ -188,14 +222,14 @@ class PatchBackfillTest {
         });
     }
 
-    private static List<Store> live() {
-        return Stream.<Store>concat(Stream.of(FACTS, OTHERS), DERIVED.stream()).toList();
+    private List<Store> live() {
+        return Stream.<Store>concat(Stream.of(FACTS, OTHERS), derived.stream()).toList();
     }
 
     /** The fork of the index loses the rows whose ids are less than {@code patched}. */
-    private static Dataflow transition(int patched) {
+    private Dataflow transition(int patched) {
         var stores = new ArrayList<>(live());
-        for (Store.Derived origin : DERIVED) {
+        for (Store.Derived origin : derived) {
             StoreInput input = origin.inputs().getFirst();
             Flow all = input.flow().over(PatchBackfillTest::forkOf);
             var inputs = new ArrayList<>(List.of(new StoreInput(all, input.accumulators(), OptionalInt.empty())));

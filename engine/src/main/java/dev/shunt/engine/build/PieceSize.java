@@ -1,5 +1,7 @@
 package dev.shunt.engine.build;
 
+import dev.shunt.batch.Sizes;
+
 /**
  * How many stored rows the next piece of a pass should have. No range can be saved before its pieces have ended, so those must be
  * short even if rows are slow to compute, fan out, or may be read only a few at a time. Safe from any thread.
@@ -9,16 +11,20 @@ final class PieceSize {
     private static final double NANOS_OF_A_PIECE = 150e6;
     private static final int MOST_PIECES_IN_THAT_TIME = 32;
 
+    private static final int PIECES_AT_ONCE = 4;
+
     /** What is assumed before anything is known. */
     private static final int FIRST_FAN_OUT = 8;
 
     private record Cost(double nanosEach, double chargeEach) {}
 
+    private final long usualRows;
     private final long mostRows;
     private volatile Cost last;
 
-    PieceSize(long mostRows) {
-        this.mostRows = mostRows;
+    PieceSize(Sizes sizes) {
+        usualRows = sizes.bufferRows();
+        mostRows = sizes.pieceRows();
     }
 
     /** @param allowed how many rows the scan may still be charged for */
@@ -27,15 +33,16 @@ final class PieceSize {
         double rows = cost == null
                 ? Math.min(FIRST_ROWS, (double) allowed / FIRST_FAN_OUT)
                 : Math.min(NANOS_OF_A_PIECE / cost.nanosEach, allowed / cost.chargeEach / 2);
-        return Math.clamp((long) rows, 1, mostRows);
+        long shareOfAllowance = cost == null ? 0 : (long) (allowed / cost.chargeEach / PIECES_AT_ONCE);
+        return Math.clamp((long) rows, 1, Math.clamp(shareOfAllowance, usualRows, mostRows));
     }
 
     /** About how many rows one thread reads in the time that a piece may take, though they may be too many for one. */
     long rowsInThatTime() {
         Cost cost = last;
         return cost == null
-                ? mostRows
-                : Math.clamp((long) (NANOS_OF_A_PIECE / cost.nanosEach), 1, MOST_PIECES_IN_THAT_TIME * mostRows);
+                ? usualRows
+                : Math.clamp((long) (NANOS_OF_A_PIECE / cost.nanosEach), 1, MOST_PIECES_IN_THAT_TIME * usualRows);
     }
 
     boolean isMeasured() {
@@ -45,7 +52,7 @@ final class PieceSize {
     /** Pieces that shared a small allowance would all end late. */
     boolean allowsSeveralAtOnce(long allowed) {
         Cost cost = last;
-        return cost != null && allowed / cost.chargeEach >= 4 * mostRows;
+        return cost != null && allowed / cost.chargeEach >= PIECES_AT_ONCE * usualRows;
     }
 
     /** A piece of about so many stored rows has ended. */

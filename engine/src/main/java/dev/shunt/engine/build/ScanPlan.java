@@ -77,7 +77,7 @@ final class ScanPlan {
                 .mapToInt(each -> chains.get(each.backfill.id()))
                 .max()
                 .orElseThrow();
-        pieceSize = new PieceSize(program.sizes().pieceRows());
+        pieceSize = new PieceSize(program.sizes());
         if (isWhole()) {
             members.stream()
                     .flatMap(Member::inputs)
