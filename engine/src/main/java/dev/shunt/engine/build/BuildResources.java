@@ -52,6 +52,11 @@ public record BuildResources(
         return new BuildResources(executor, threads, heapBytes, limit, pool, sender);
     }
 
+    /** What a scan runs below. Its batches are long, unless those of all threads would take over a quarter of the limit. */
+    WorkContext forScanOf(long bytesOfARow, WorkContext parent) {
+        return bytesOfARow * sizes().scanRows() <= limit.bytes() / 4 / threads ? parent.forScans() : parent;
+    }
+
     /** For the rows that one piece of a scan gathers before it sends them. */
     long bufferBytes() {
         return Math.min(MOST_BUFFERED_BYTES, heapBytes / 4 / threads);

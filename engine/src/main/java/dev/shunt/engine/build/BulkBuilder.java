@@ -65,7 +65,7 @@ public final class BulkBuilder {
         long bytes = lent.limit().bytes();
         // So that an epoch always finds its own share of the node's pool.
         this.resources = lent.drawingOn(lent.pool().child("a node's backfills", bytes));
-        this.sharedByScans = resources.pool().forScans().child("what scans keep at hand", bytes / 2);
+        this.sharedByScans = resources.pool().child("what scans keep at hand", bytes / 2);
         this.admission = new ScanAdmission(bytes / 5 * 2);
         this.leaders = List.copyOf(leaders);
         this.peers = new TreeSet<>(leaders);

@@ -43,12 +43,14 @@ final class PieceScan implements AutoCloseable {
         this.plan = plan;
         limit = builder.resources.limit();
         guard = new BackgroundGuard(limit, plan::hasEnded);
-        work = builder.resources.pool().forScans().child("a backfill's scan", limit.bytes(), new WorkMonitor() {
-            @Override
-            public void check() {
-                guard.check();
-            }
-        });
+        work = builder.resources
+                .forScanOf(plan.bytesOfARow, builder.resources.pool())
+                .child("a backfill's scan", limit.bytes(), new WorkMonitor() {
+                    @Override
+                    public void check() {
+                        guard.check();
+                    }
+                });
         rowsAtOnce = work.sizes().batchRows();
     }
 

@@ -64,6 +64,9 @@ final class ScanPlan {
 
     ScannedSource source;
 
+    /** About what a batch takes for each row: its columns, as they are decoded and added up, and the results of all formulas. */
+    long bytesOfARow;
+
     /** @param chains as {@link Backfill#longestChains} gives them */
     ScanPlan(List<Member> members, Program program, Map<BackfillId, Integer> chains) {
         this.members = members;
@@ -128,6 +131,7 @@ final class ScanPlan {
         members.forEach(member -> addReaders(member, flows, compiler));
         var columns = new BitSet();
         readers.forEach(reader -> columns.or(reader.flow.columns()));
+        bytesOfARow = Long.BYTES * (2L * columns.cardinality() + compiler.calls());
         source = new ScannedSource(
                 flows.getFirst().source(),
                 columns,

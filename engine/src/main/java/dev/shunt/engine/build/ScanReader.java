@@ -24,7 +24,9 @@ final class ScanReader {
         this.snapshot = snapshot;
         this.resumes = resumes;
         this.builder = builder;
-        shared = builder.sharedByScans.child("a backfill's scan", Long.MAX_VALUE);
+        shared = builder.resources
+                .forScanOf(plan.bytesOfARow, builder.sharedByScans)
+                .child("a backfill's scan", Long.MAX_VALUE);
         expectedBytes = plan.source.bytesOfCopies(snapshot.now());
     }
 
