@@ -205,13 +205,12 @@ final class NumberKernels {
     }
 
     static boolean areBetween(long least, long greatest, long[] values, int size) {
-        long lowest = least;
-        long highest = greatest;
         for (int row = 0; row < size; row++) {
-            lowest = Math.min(lowest, values[row]);
-            highest = Math.max(highest, values[row]);
+            if (values[row] < least || values[row] > greatest) {
+                return false;
+            }
         }
-        return lowest == least && highest == greatest;
+        return true;
     }
 
     /** The digits at a scale that is no smaller than their own, or null if they do not fit. */
