@@ -60,6 +60,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "The topic of sink {{ $labels.sink }} is over a minute behind its view"}
 
+      - alert: ShuntExpiryWaits
+        expr: max by (job) (shunt_expiry_waits) == 1 or max by (job) (shunt_expiry_needs_confirmation) == 1
+        for: 30m
+        labels: {severity: ticket}
+        annotations: {summary: "Rows do not expire on time; shunt status says why"}
+
       - alert: ShuntNodeDown
         expr: min by (job, node) (shunt_node_up) == 0
         for: 2m

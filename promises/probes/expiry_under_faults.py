@@ -2,7 +2,7 @@
 """Usage: expiry_under_faults.py LAUNCHER
 
 On each of three nodes a writer adds batches of events to a table that keeps them for 20 s, and sends old batches again, as a
-producer that repeats itself would. Meanwhile nodes are killed and paused, all are killed, the graph changes, and all clocks jump a day ahead.
+producer that repeats itself would. Meanwhile nodes are killed and paused, all are killed, the views, the period and the table's key change, and all clocks jump a day ahead.
 
 Expected, at every read: the table and its totals together have each batch whole and once (P393), and all that were acknowledged (P2). No
 row has gone whose period has not really passed (P392). A batch is refused only if it is that old (P394). In the end all rows expire.
@@ -25,7 +25,8 @@ SEED = int(os.environ.get("FAULTS_SEED", 1))
 
 
 def graph(edition):
-    return f"""CREATE TABLE events (id BIGINT PRIMARY KEY, at TIMESTAMPTZ NOT NULL, batch INT NOT NULL, amount INT NOT NULL{", note TEXT" * (edition // 2 % 2)})
+    return f"""CREATE TABLE events (id BIGINT, at TIMESTAMPTZ NOT NULL, batch INT NOT NULL, amount INT NOT NULL{", note TEXT" * (edition // 2 % 2)},
+  PRIMARY KEY ({("id", "at, id", "batch, id")[edition // 3 % 3]}))
   WITH (retention = '{PERIOD + edition % 2} seconds', retention_column = at);
 CREATE TABLE gone (batch INT PRIMARY KEY, events BIGINT NOT NULL, amount BIGINT NOT NULL, last TIMESTAMPTZ)
   ON EXPIRY ADD SELECT batch, count(*), sum(amount), max(at) FROM events GROUP BY batch;

@@ -13,8 +13,9 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table with a retention follows a topic that keeps its records for longer. */
 class ExpiringTopicIT {
@@ -26,12 +27,14 @@ class ExpiringTopicIT {
             CREATE VIEW all_time AS SELECT sum(clicks) AS clicks FROM (SELECT 1 AS clicks FROM clicks UNION ALL SELECT clicks FROM gone) parts;
             """;
 
-    @Test
-    void aTopicThatIsReadAgainIsNotCountedAgain(@TempDir Path folder) throws Exception {
+    @ParameterizedTest
+    @ValueSource(strings = {"delete", "compact"})
+    void aTopicThatIsReadAgainIsNotCountedAgain(String cleanup, @TempDir Path folder) throws Exception {
         try (var broker = new KafkaBroker(folder.resolve("kafka"));
                 var rig = new SourceRig(LocalCluster.start(folder, 1));
                 Producer<String, String> producer = broker.producer(Map.of())) {
             broker.createTopic("clicks", 2);
+            broker.configure("clicks", Map.of("cleanup.policy", cleanup));
             broker.createTopic("plain", 1);
             rig.cluster.apply(GRAPH.formatted(""));
             Map<String, SourceSpec> sources = Map.of(

@@ -71,7 +71,7 @@ final class OfflinePlanner {
                                                     live.catalog(), plan.next().catalog())
                                             .inWords())
                                     .withCosts(WholeGroupReads.inWords(plan))
-                                    .withExpiry(PeriodChanges.inWords(live, plan.next())),
+                                    .withExpiry(PeriodChanges.inWords(live, plan)),
                             List.of()),
                     Optional.of(GraphComparison.of(live, plan)),
                     Optional.empty());

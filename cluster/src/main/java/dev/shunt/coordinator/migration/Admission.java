@@ -60,7 +60,7 @@ sealed interface Admission {
                                         live.catalog(), planned.plan().next().catalog())
                                 .inWords())
                         .withCosts(WholeGroupReads.inWords(planned.plan()))
-                        .withExpiry(PeriodChanges.inWords(live, planned.plan().next())),
+                        .withExpiry(PeriodChanges.inWords(live, planned.plan())),
                 planned.unrehearsed());
     }
 

@@ -74,11 +74,12 @@ final class Moves {
                         && names(after).containsAll(keyNames(part)));
     }
 
-    /** Whether another table takes all of this one's columns, and has its key. */
+    /** Whether another table takes all of this one's columns for good, and has its key. */
     boolean keepsTable(Writable dropped) {
         var values = new ArrayList<>(names(dropped.definition()));
         values.removeAll(keyNames(dropped.definition()));
         return desired.tables().stream()
+                .filter(table -> table.expiry().isEmpty())
                 .filter(table -> names(table).containsAll(keyNames(dropped.definition())))
                 .flatMap(table -> mergesInto(table).stream())
                 .anyMatch(merge -> merge.from.equals(dropped) && merge.columns.containsAll(values));

@@ -5,6 +5,7 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.dataflow.Catalog.Writable;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.explain.ViewDigest;
 import dev.shunt.value.Type;
@@ -15,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -39,14 +41,15 @@ public final class PeriodChanges {
         });
     }
 
-    /** Warnings for a plan from the one version to the other. */
-    public static List<String> inWords(GraphVersion live, GraphVersion next) {
+    /** Warnings for a plan from this version. */
+    public static List<String> inWords(GraphVersion live, Plan plan) {
+        GraphVersion next = plan.next();
         var sentences = new ArrayList<String>();
         new TreeMap<>(next.catalog().tables())
                 .forEach((name, table) -> table.definition().expiry().ifPresent(expiry -> {
                     Optional<Writable> before = live.catalog().counterpartOf(table);
                     List<String> views = viewsOver(name, next);
-                    if (before.flatMap(old -> lossBetween(old, table)).isPresent()) {
+                    if (before.flatMap(old -> lossBetween(old, table)).isPresent() || takesFromOthers(name, plan)) {
                         sentences.add(lossIn(table.definition(), views));
                     }
                     before.flatMap(old -> old.definition().expiry()).ifPresent(earlier -> {
@@ -73,13 +76,19 @@ public final class PeriodChanges {
         return sentences;
     }
 
+    private static boolean takesFromOthers(String table, Plan plan) {
+        return plan.tables().stream()
+                .filter(change -> change.name().equals(table))
+                .flatMap(change -> change.readsFrom().stream())
+                .anyMatch(Predicate.not(table::equals));
+    }
+
     private static String lossIn(TableDefinition table, List<String> views) {
         Expiry expiry = table.expiry().orElseThrow();
-        return "%s will lose for good its rows WHERE %s < now() - INTERVAL '%s'%s. %s"
+        return "%s will lose for good %s%s. %s"
                 .formatted(
                         table.name(),
-                        timeOf(table).name(),
-                        expiry.periodInWords(),
+                        dueRowsOf(table),
                         views.isEmpty() ? "" : ", and so will " + String.join(", ", views),
                         expiry.rollups().isEmpty()
                                 ? "No totals are kept of them."
@@ -140,9 +149,19 @@ public final class PeriodChanges {
 
     static void permit(Writable before, Writable after, boolean allowDataLoss) {
         lossBetween(before, after).filter(_ -> !allowDataLoss).ifPresent(change -> {
-            throw new Refusal(
-                    "%s would lose data. To see what, and to go on, pass --allow-data-loss.".formatted(change));
+            throw refusal(change, after.definition());
         });
+    }
+
+    private static Refusal refusal(String change, TableDefinition table) {
+        return new Refusal(
+                "%s would lose data: %s. To see the views that lose it too, and to go on, pass --allow-data-loss."
+                        .formatted(change, dueRowsOf(table)));
+    }
+
+    private static String dueRowsOf(TableDefinition table) {
+        return "its rows WHERE %s < now() - INTERVAL '%s'"
+                .formatted(timeOf(table).name(), table.expiry().orElseThrow().periodInWords());
     }
 
     /** For the plan's line, if the retention changes. */

@@ -30,7 +30,7 @@ class PeriodChangesTest {
 
         assertThatThrownBy(() -> apply(events(after, "at"), false))
                 .isInstanceOf(Refusal.class)
-                .hasMessageContaining("--allow-data-loss");
+                .hasMessageContainingAll("--allow-data-loss", "its rows WHERE at < now() - INTERVAL");
     }
 
     @ParameterizedTest
@@ -64,6 +64,20 @@ class PeriodChangesTest {
     }
 
     @Test
+    void soDoesMovingAColumnIntoATableWhoseRowsExpire() {
+        apply(events(null, "at"), false);
+        String split = """
+                CREATE TABLE events (id INT PRIMARY KEY, at TIMESTAMPTZ, kind INT NOT NULL);
+                CREATE TABLE sights /* split from events */ (id INT PRIMARY KEY, seen TIMESTAMPTZ) WITH (retention = '1 day', retention_column = seen);""";
+        assertThatThrownBy(() -> apply(split, false)).hasMessageContaining("Dropping column events.seen");
+        assertThat(apply(split, true)).singleElement().asString().startsWith("sights will lose for good");
+
+        String merged = """
+                CREATE TABLE sights /* merged with events */ (id INT PRIMARY KEY, seen TIMESTAMPTZ, at TIMESTAMPTZ, kind INT) WITH (retention = '1 day', retention_column = seen);""";
+        assertThatThrownBy(() -> apply(merged, false)).hasMessageContaining("Dropping table events");
+    }
+
+    @Test
     void thePlanNamesTheRowsAndViewsThatLoseAndThoseThatLackThePast() {
         apply(events(null, "at") + VIEW + "CREATE VIEW top AS SELECT max(kind) FROM kinds;", false);
 
@@ -94,7 +108,7 @@ class PeriodChangesTest {
                         List.of(new SourceFile("graph.sql", sql)),
                         new PlanOptions(false, false, allowDataLoss, Optional.empty()),
                         nextNumber);
-        List<String> warnings = PeriodChanges.inWords(live, plan.next());
+        List<String> warnings = PeriodChanges.inWords(live, plan);
         live = plan.next();
         nextNumber = plan.nextFreeNumber();
         return warnings;

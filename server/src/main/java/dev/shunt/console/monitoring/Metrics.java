@@ -1,5 +1,6 @@
 package dev.shunt.console.monitoring;
 
+import dev.shunt.admin.ExpiryApi;
 import dev.shunt.admin.SinkStatus;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
@@ -66,6 +67,7 @@ public final class Metrics {
             metrics.migration(vitals);
             metrics.sources(vitals.status().sources());
             metrics.sinks(vitals.status().sinks());
+            vitals.status().expiry().ifPresent(metrics::expiry);
         });
         return metrics.sheet.text();
     }
@@ -214,6 +216,24 @@ public final class Metrics {
                 "sink_lag_seconds",
                 "How long ago its topic last had all of its view's changes.",
                 SinkStatus::lagSeconds);
+    }
+
+    private void expiry(ExpiryApi.Report report) {
+        sheet.gauge(
+                "expiry_needs_confirmation",
+                "Whether expiry waits for shunt confirm-expiry.",
+                one(report.advice().isPresent()));
+        Sheet.Series<ExpiryApi.TableReport> tables =
+                sheet.each(report.tables(), table -> Labels.of("table", table.table()));
+        tables.counter("expiry_rows", "Rows that have expired.", ExpiryApi.TableReport::expiredRows);
+        tables.gauge(
+                "expiry_lag_seconds",
+                "How far its oldest row lies behind its frontier.",
+                ExpiryApi.TableReport::lagSeconds);
+        tables.gauge(
+                "expiry_waits",
+                "Whether something keeps its rows from expiring.",
+                table -> one(table.obstacle().isPresent()));
     }
 
     private void sources(List<SourceStatus> all) {

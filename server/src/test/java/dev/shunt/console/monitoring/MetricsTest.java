@@ -34,6 +34,7 @@ class MetricsTest {
                  "work": [{"name": "stopped", "rows_read": 20}], "unsaved_work": [{"name": "stopped", "rows_written": 5}]}],
                "sources": [{"name": "shop", "kind": "kafka", "state": "retrying", "lag": 7, "lag_seconds": 671, "feeds": ["fed"]}],
                "sinks": [{"name": "out", "state": "retrying", "lag_seconds": 90}],
+               "expiry": {"held_back_seconds": 3600, "tables": [{"table": "events", "expired_rows": 5, "obstacle": "bigint out of range"}]},
                "set_aside": [{"views": ["broken"], "failed": true}],
                "failing": [{"views": ["ratio"], "error": "division by zero", "row": "(1, 0)"}]}}
             """;
@@ -56,6 +57,8 @@ class MetricsTest {
                 .contains(
                         "shunt_node_up{node=\"1\"} 0.0",
                         "shunt_fenced_steps_total 3.0",
+                        "shunt_expiry_needs_confirmation 1.0",
+                        "shunt_expiry_waits{table=\"events\"} 1.0",
                         "shunt_migration_done_rows 25.0",
                         "shunt_migration_late 1.0",
                         "shunt_source_state{source=\"shop\",state=\"retrying\"} 1.0",
