@@ -10,7 +10,7 @@ Users have the same question.
 | A log entry of its own, after the end | Built first. It also kept the timelines of rollbacks. But it is a further entry for each change, which moved every seed of the simulation |
 | **In the swap's entry** | Chosen. The swap's own commit is then not in it, and a rollback's stays on the heap |
 
-The moved seeds showed something else. In `OverrunTest.aViewThatKillsNodesIsSetAsideAndReturns` the same `SetAsideStores` was logged twice, 1 ms apart. That was not traced.
+The moved seeds showed something else. In `OverrunTest.aViewThatKillsNodesIsSetAsideAndReturns` the same `SetAsideStores` was logged twice, 1 ms apart. Nodes tell of a death only when they are back, so two late reports blamed the store again, which took away its freeze. Deaths from before a blame no longer count (`DeathsTest`).
 
 ## The slowest node
 All nodes finish a backfill together, as each waits for the others' rows. So the last to report says nothing. Each node times its steps,

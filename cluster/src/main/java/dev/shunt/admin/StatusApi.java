@@ -123,8 +123,19 @@ public interface StatusApi {
      *
      * @param failed whether they give an error until they are mended; otherwise they are catching up
      * @param point where they stand, if they can be read meanwhile
+     * @param behind present if they catch up by themselves, and so wait for no migration
      */
-    record StaleViews(List<String> views, boolean failed, String reason, Optional<Long> point, double seconds) {}
+    record StaleViews(
+            List<String> views,
+            boolean failed,
+            String reason,
+            Optional<Long> point,
+            double seconds,
+            @Since(6) Optional<Boolean> behind) {
+        public StaleViews(List<String> views, boolean failed, String reason, Optional<Long> point, double seconds) {
+            this(views, failed, reason, point, seconds, Optional.empty());
+        }
+    }
 
     /** Views whose every read fails because of one row, as one with a 0 does to {@code 100 / n} and to the views below that. */
     record FailingViews(List<String> views, String error, String row) {}

@@ -91,7 +91,7 @@ class BehindTest implements Observer {
     @Test
     void aSourceOfAStoreThatIsBehindCanFallBehindToo() {
         start(Setup.steady());
-        cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(3));
+        cluster.network.stall(ToWorker.SHUFFLE, ofMillis(1_500));
 
         fallBehind("by_region");
         write();
@@ -126,6 +126,35 @@ class BehindTest implements Observer {
     }
 
     @Test
+    void aRoundThatOutlastsARebuildGivesWayToOne() {
+        start(Setup.steady());
+        cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(30));
+
+        fallBehind("by_customer");
+        assertThat(rehearsal.await(cluster.operator.status()).setAside())
+                .singleElement()
+                .matches(group -> group.behind().isPresent());
+        world.runFor(ofSeconds(10));
+
+        assertThat(steps).anyMatch(Step.BeginMigration.class::isInstance);
+        assertThat(read().rows()).containsKey("by_customer");
+        awaitFreshViews();
+    }
+
+    @Test
+    void aNewCoordinatorLetsTheHeavyWritePassFirst() {
+        start(Setup.steady());
+        overwhelmed = Set.of(storeOf("by_customer"));
+
+        write();
+        world.runUntil("the view set aside", Calm.PATIENCE, () -> !setAside().isEmpty());
+        rehearsal.crashAWhile(cluster.log.leader().orElseThrow());
+        world.runUntil("the view's return", Calm.PATIENCE, () -> setAside().isEmpty());
+
+        assertThat(aborts.count()).isOne();
+    }
+
+    @Test
     void oneThatNoDiskCouldHoldFails() {
         start(Setup.steady());
         cluster.audits.migrations().expectSetAside(SetAside.Cause.TOO_LARGE);
@@ -143,7 +172,7 @@ class BehindTest implements Observer {
     @Test
     void anEditOfTheViewBuildsItAsBefore() {
         start(Setup.steady());
-        cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(3));
+        cluster.network.stall(ToWorker.SHUFFLE, ofMillis(1_500));
 
         fallBehind("by_customer");
         rehearsal.migrate(Change.GREEN.target());
@@ -154,7 +183,7 @@ class BehindTest implements Observer {
     @Test
     void anApplyOfTheUnchangedGraphLeavesItToCatchUp() {
         start(Setup.steady());
-        cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(3));
+        cluster.network.stall(ToWorker.SHUFFLE, ofMillis(1_500));
 
         fallBehind("by_customer");
         assertThat(rehearsal.await(cluster.operator.applyUnchanged()).migration())

@@ -32,6 +32,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What becomes of a migration whose backfill is too much for a node, and of one that merely waits for a long epoch. */
@@ -250,9 +252,10 @@ class OverrunTest {
     }
 
     /** The simulated nodes count no bytes, so only what they leave behind can end this. */
-    @Test
-    void aViewThatKillsNodesIsSetAsideAndReturns() {
-        start(Setup.steady());
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8, 9, 10, 11, 12})
+    void aViewThatKillsNodesIsSetAsideAndReturns(long seed) {
+        start(seed, Setup.steady());
         stopTraffic();
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
         // Only the next write is fatal, so none of the earlier ones may be replayed.
@@ -301,7 +304,12 @@ class OverrunTest {
                             .findFirst()
                             .orElseThrow();
                     if (dying.add(node)) {
-                        cluster.trailOf(node).runOutOfMemory();
+                        cluster.trailOf(node)
+                                .runOutOfMemory(cluster.member(node)
+                                        .client()
+                                        .gateway()
+                                        .loop()
+                                        .wallMillis());
                         world.after(Duration.ZERO, () -> cluster.crash(node));
                         world.after(Duration.ofSeconds(2), () -> {
                             dying.remove(node);

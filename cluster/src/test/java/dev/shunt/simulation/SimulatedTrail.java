@@ -35,7 +35,7 @@ final class SimulatedTrail implements Trail {
         return !marked.isEmpty();
     }
 
-    void runOutOfMemory() {
-        deaths.add(new Death(deaths.size(), marked, List.of()));
+    void runOutOfMemory(long atMillis) {
+        deaths.add(new Death(atMillis, marked, List.of()));
     }
 }

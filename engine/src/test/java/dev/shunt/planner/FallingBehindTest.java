@@ -2,6 +2,7 @@ package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
@@ -20,6 +21,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each golden plan's hidden state misses writes, while it is built, once it is, and while it catches up. It must then equal PostgreSQL. */
@@ -118,6 +120,38 @@ class FallingBehindTest {
             rig.verify("once it has caught up");
             rig.epoch(writes.deletes(rig.live().catalog()), 0);
             rig.verify("after deletes");
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"500, 1100", "20000, 121000"})
+    void aCatchUpReadsTheSalesOfTheShopOrScansAllOnceIfThoseAreMany(int sales, long mostRows) throws SQLException {
+        String tables = """
+                CREATE TABLE shops (id INT PRIMARY KEY, region INT NOT NULL);
+                CREATE TABLE sales (id INT PRIMARY KEY, shop INT NOT NULL, customer INT NOT NULL);
+                """;
+        Postgres.execute(
+                postgres,
+                "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + tables
+                        + """
+                INSERT INTO shops SELECT i, i % 7 FROM generate_series(1, 1000) i;
+                INSERT INTO sales SELECT i, CASE WHEN i % (100000 / SALES) = 0 THEN 1 ELSE 2 + i % 997 END, i FROM generate_series(1, 100000) i;
+                """.replace("SALES", Integer.toString(sales)));
+        String view =
+                "CREATE MATERIALIZED VIEW spend AS SELECT region, customer, count(*) AS n FROM sales JOIN shops ON shops.id = shop GROUP BY 1, 2;";
+        try (var rig = new PlannerRig(postgres, List.of(new SourceFile("graph.sql", tables + view)))) {
+            Set<StoreId> behind = Set.copyOf(
+                    rig.live().catalog().relations().get("spend").stores().toList());
+            rig.catchUp(behind, rig.nextNumber(), rig.images(behind), Optional.empty());
+            rig.epoch(List.of(new PlannerRig.Write("shops", "UPDATE shops SET region = 11 WHERE id = 1")), 0);
+            long before = rig.rowsTouched();
+
+            rig.fill();
+
+            assertThat(rig.rowsTouched() - before).isLessThan(mostRows);
+            rig.cancel();
+            rig.epoch(List.of(), 0);
+            rig.verify("once it has caught up");
         }
     }
 

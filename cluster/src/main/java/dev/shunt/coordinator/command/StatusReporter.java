@@ -177,7 +177,8 @@ final class StatusReporter {
                 !group.isCatchingUp(),
                 group.reason(),
                 group.freeze().map(freeze -> freeze.point().position()),
-                Math.max(0, term.loop().wallMillis() - group.sinceMillis()) / 1000.0);
+                Math.max(0, term.loop().wallMillis() - group.sinceMillis()) / 1000.0,
+                group.round().map(_ -> true));
     }
 
     private Optional<String> awaiting() {

@@ -34,6 +34,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.LongConsumer;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -100,7 +101,7 @@ final class EpochFailureHandler {
     private final SortedMap<Long, String> awaitingPlan = new TreeMap<>();
 
     private Optional<Epoch> running = Optional.empty();
-    private CommitPoint heavyWritesEnd = CommitPoint.START;
+    private CommitPoint heavyWritesEnd;
     private boolean withinTransaction;
     private Optional<String> unexplainedError = Optional.empty();
 
@@ -117,6 +118,9 @@ final class EpochFailureHandler {
         this.term = term;
         this.fullDisks = fullDisks;
         allowances = new Allowances(term);
+        heavyWritesEnd = term.ledger().setAside().all().stream().anyMatch(SetAside::isBehind)
+                ? term.ledger().committed()
+                : CommitPoint.START;
     }
 
     Allowances allowances() {
@@ -354,7 +358,10 @@ final class EpochFailureHandler {
     /** Call it with every review. */
     void watchForDeaths(Map<NodeId, ToWorker.Report> reports) {
         List<StoreId> culprits = deaths.culprits(
-                reports,
+                reports.entrySet().stream()
+                        .collect(Collectors.toMap(
+                                Map.Entry::getKey, report -> report.getValue().deaths())),
+                term.loop().wallMillis(),
                 term.ledger()::originsOf,
                 store -> term.state().journal().dataflow().storesById().containsKey(store) && !isSpared(store),
                 store -> isBuilt(store) || isBehind(store));
