@@ -1,5 +1,6 @@
 package dev.shunt.batch;
 
+import dev.shunt.value.vector.KeyOrder;
 import dev.shunt.value.vector.Vectors;
 import it.unimi.dsi.fastutil.HashCommon;
 
@@ -50,6 +51,11 @@ final class RadixSort {
             mergeStretches(bounds, stretches);
             return;
         }
+        int disordered = disorderedBits(from, until, top);
+        if (disordered < top) {
+            sortByLowBits(from, until, disordered);
+            return;
+        }
         int sortedBits = Math.min(bits, 2 * mostDigitBits);
         int shift = top - sortedBits;
         sortByDigit(keys, indexes, from, spareKeys, spareIndexes, 0, size, shift, sortedBits / 2);
@@ -66,6 +72,15 @@ final class RadixSort {
         if (sortedBits < bits) {
             sortByLowBits(from, until, shift);
         }
+    }
+
+    /** Above so many of their low bits, the keys are in order already, as are rows that come from a scan by the first part of their key. */
+    private int disorderedBits(int from, int until, int most) {
+        long changes = 0;
+        for (int place = from + 1; place < until && changes >>> (most - 1) == 0; place++) {
+            changes |= (keys[place] ^ keys[place - 1]) & KeyOrder.lessMask(keys[place], keys[place - 1]);
+        }
+        return Long.SIZE - Long.numberOfLeadingZeros(changes);
     }
 
     /** Once the highest bits are in order, most keys tie with few others. */
