@@ -98,7 +98,7 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
     private Optional<List<Term>> runsOf(List<Term> keys) {
         List<Term> stored = base().partition();
         var partition = new ArrayList<Term>();
-        var spelledOut = new HashMap<Term, Term>();
+        var guarded = new HashMap<Term, Term>();
         for (Term key : keys) {
             Optional<SessionKey> session = SessionKey.of(key, this::isCounter)
                     .filter(parts -> TermLogic.neverNull(parts.owner()) || stored.equals(List.of(parts.owner())));
@@ -106,13 +106,13 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
                     session.map(parts -> List.of(parts.owner(), parts.number())).orElse(List.of(key)));
             // The sessions of a NULL all have the same key, so their number alone would part them.
             session.filter(parts -> !TermLogic.neverNull(parts.owner()) && !keys.contains(parts.number()))
-                    .ifPresent(parts -> spelledOut.put(parts.number(), key));
+                    .ifPresent(parts -> guarded.put(parts.number(), Terms.when(Terms.present(parts.owner()), parts.number())));
         }
-        if (spelledOut.keySet().stream().anyMatch(number -> Collections.frequency(partition, number) > 1)) {
+        if (guarded.keySet().stream().anyMatch(number -> Collections.frequency(partition, number) > 1)) {
             return Optional.empty();
         }
         List<Term> decisive =
-                partition.stream().filter(key -> !spelledOut.containsKey(key)).toList();
+                partition.stream().filter(key -> !guarded.containsKey(key)).toList();
         List<Term> finer = partition.stream()
                 .distinct()
                 .filter(key -> !(key instanceof Term.Literal) && !stored.contains(key))
@@ -121,7 +121,7 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
         List<Term> given = finer.stream().filter(decisive::contains).toList();
         return partition.containsAll(stored) && finer.stream().allMatch(key -> isMonotonic(key, given))
                 ? Optional.of(finer.stream()
-                        .map(key -> spelledOut.getOrDefault(key, key))
+                        .map(key -> guarded.getOrDefault(key, key))
                         .toList())
                 : Optional.empty();
     }

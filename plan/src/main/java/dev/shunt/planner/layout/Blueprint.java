@@ -133,7 +133,7 @@ public final class Blueprint implements LayoutContext {
                 .forEach(level -> excluded.add(level.id()));
         var found = new HashMap<Identity, FactGrouping>();
         for (GroupDesign groups : all) {
-            if (policy.allowsGroupedFacts() && !groups.stands() && !excluded.contains(groups.id())) {
+            if (policy.allowsOtherFeeds() && !groups.stands() && !excluded.contains(groups.id())) {
                 FactGrouping.of(groups, this, precedent)
                         .ifPresent(grouping -> found.putAll(grouping.withLevels(groups)));
             }
@@ -380,6 +380,11 @@ public final class Blueprint implements LayoutContext {
         GroupDesign design = designOf(group);
         design.markAsWritten();
         return design;
+    }
+
+    /** Whether to read groups of fewer rows in place of some. What is live stays. */
+    boolean prefers(Atom.Group sparse, Atom.Group whole) {
+        return policy.allowsOtherFeeds() && (precedent.holds(sparse.id()) || !precedent.holds(whole.id()));
     }
 
     /** For a semi or anti join. */

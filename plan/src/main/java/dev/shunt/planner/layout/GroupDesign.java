@@ -1,5 +1,6 @@
 package dev.shunt.planner.layout;
 
+import dev.shunt.planner.form.Instance;
 import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -265,6 +266,15 @@ public final class GroupDesign implements Design {
         Rows rows =
                 cell.levels().isEmpty() ? group.input() : Rows.of(cell.levels().getLast());
         List<Term> filter = cell.levels().size() == 1 ? filterOver(cell.levels().getFirst()) : List.of();
+        Optional<Atom.Group> sparse = cell.levels().size() == 1 && filter.isEmpty()
+                ? SparseLevel.of(cell.levels().getFirst(), cell.argument())
+                        .filter(level -> blueprint.prefers(level, cell.levels().getFirst()))
+                : Optional.empty();
+        if (sparse.isPresent()) {
+            Instance level = Instance.of(sparse.get());
+            rows = Rows.of(sparse.get());
+            terms.replaceAll(term -> Terms.replaceLeaves(term, leaf -> level.leaf(leaf.attribute())));
+        }
         List<Term> read = Lists.concatenate(terms, filter);
         return blueprint.taps(blueprint.joins().asBefore(rows.including(terms), read), read).stream()
                 .map(tap -> tap.where(filter).edge(terms))

@@ -38,8 +38,8 @@ public final class LookupPolicy {
         return allowsSpans;
     }
 
-    /** See {@link GroupedFacts}. As with spans, a plan that has failed its rehearsal is made again without. */
-    boolean allowsGroupedFacts() {
+    /** See {@link GroupedFacts} and {@link SparseLevel}. As with spans, a plan that has failed its rehearsal is made again without. */
+    boolean allowsOtherFeeds() {
         return allowsSpans;
     }
 
