@@ -24,6 +24,9 @@ The facts' groups are spread by the join's key only if that is known to have man
 |---|--:|--:|
 | `mobile-usage` 08, by grouping first | 260; 134 | 84; 43 |
 | Its stages | 6 | 3 |
+| The first build of `rivers`, by moving its readings to their gauge | 532; 389 | 389; 308 |
+
+At 10M rows on five nodes and 32 quiet cores, 08 took 3.46, 3.23 and 2.96 s before, and 1.42, 1.43 and 1.69 s after. Its backfills fell from 36 core-seconds to 14.
 
 **What it costs.** A second attempt at the layout, in graphs that have such a view. An edit that adds a key of the facts builds their groups again, where the index would have gained a column.
 

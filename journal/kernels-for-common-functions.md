@@ -54,4 +54,23 @@ The profile of `mobile-usage` had `sqrt`, `trunc`, a cast to `INT`, an integer's
 | Read and hashed | 1,051 | 59 |
 | Read, and asked `->> 'campaign'`, its last key | 1,251 | 399 |
 
-The gain on a whole change was not measured by itself. `LIKE`, `substr`, `split_part`, dates as text and the type `JSON` still go row by row.
+The gain on a whole change was not measured by itself.
+
+## Taking texts apart
+Stores hold the columns beneath a formula, so each backfill below a staging view parses its URLs, user agents and payloads again. That was a third of such a backfill in a throw-away graph of clicks.
+Storing the results instead would make each edit of a formula a backfill of every store that carries it, and was not built.
+
+- **`LIKE`, `ILIKE`, `split_part`, `substr`, `left`, `strpos` and `length`** search a batch's bytes as one string of Latin-1, for which the JVM's `indexOf` is vectorized. A part of a text shares its bytes.
+- **Regular expressions** keep RE2/J, whose time is bounded. One small table remembers their recent results, which helps only where texts repeat.
+- **The type `JSON`** is known to be valid, so a member is found by skipping. Jackson still reads long texts, and those with escapes. A text that is cast to JSON is parsed once for all its members.
+- **`to_char`** without a time of day runs once for each day, and **`md5`** once for equal neighbours.
+
+| ns a row, by `KernelBenchmark`, one run on busy cores | Before | After |
+|---|--:|--:|
+| A `CASE` of two `LIKE`s, on distinct URLs | 440 | 117 |
+| Two nested `split_part`s | 90 | 73 |
+| `substring(t FROM pattern)`, where the same 4,096 texts come again and again | 1,521 | 272 |
+| `->>` of a JSONB; of a JSON | 209; 1,128 | 120; 685 |
+| Two members of a text cast to JSONB | 2,544 | 1,323 |
+
+`to_char` read 128 and 147, and its check 137 and 24, so these figures are no better than a factor of two. The gain on a whole change was not measured by itself.

@@ -29,7 +29,9 @@ class RandomSessionsTest {
             SELECT id, nth FROM (SELECT *, row_number() OVER (PARTITION BY {by} ORDER BY {otherOrder}) AS nth FROM v1) e WHERE {limit}""",
             "SELECT {totals} FROM v1 GROUP BY {by}",
             "SELECT y, count(*), sum(z) FROM v2 GROUP BY y",
-            "SELECT nth, count(*), sum(id) FROM v3 GROUP BY nth");
+            "SELECT nth, count(*), sum(id) FROM v3 GROUP BY nth",
+            "SELECT id, {whole} OVER s AS total, count(*) OVER s AS size FROM v1 WINDOW s AS (PARTITION BY {by})",
+            "SELECT total, count(*), sum(size) FROM v7 GROUP BY total");
     private static final List<String> ORDERS =
             List.of("ts, id", "ts, id", "ts DESC, id DESC", "ts DESC, id DESC", "ts DESC, id DESC", "ts DESC, id");
     private static final Map<String, List<String>> CHOICES = Map.ofEntries(
@@ -61,6 +63,17 @@ class RandomSessionsTest {
             Map.entry(
                     "by",
                     List.of("visit", "visit", "visit", "who, nr", "who, visit", "visit, nr", "who", "who, ts::date")),
+            Map.entry(
+                    "whole",
+                    List.of(
+                            "min(ts)",
+                            "max(s)",
+                            "sum(a)",
+                            "sum(n)",
+                            "sum(nr)",
+                            "avg(a)",
+                            "bool_or(a > 5)",
+                            "count(s) FILTER (WHERE a < 4)")),
             Map.entry("order", ORDERS),
             Map.entry("otherOrder", ORDERS),
             Map.entry(

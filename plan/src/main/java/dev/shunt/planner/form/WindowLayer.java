@@ -1,6 +1,7 @@
 package dev.shunt.planner.form;
 
 import dev.shunt.algebra.Frame;
+import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom.Ranked.Order;
@@ -106,7 +107,8 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
                     session.map(parts -> List.of(parts.owner(), parts.number())).orElse(List.of(key)));
             // The sessions of a NULL all have the same key, so their number alone would part them.
             session.filter(parts -> !TermLogic.neverNull(parts.owner()) && !keys.contains(parts.number()))
-                    .ifPresent(parts -> guarded.put(parts.number(), Terms.when(Terms.present(parts.owner()), parts.number())));
+                    .ifPresent(parts ->
+                            guarded.put(parts.number(), Terms.when(Terms.present(parts.owner()), parts.number())));
         }
         if (guarded.keySet().stream().anyMatch(number -> Collections.frequency(partition, number) > 1)) {
             return Optional.empty();
@@ -124,6 +126,16 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
                         .map(key -> guarded.getOrDefault(key, key))
                         .toList())
                 : Optional.empty();
+    }
+
+    /** A window over this one's rows, in the order of the store. */
+    public Atom.Ranked toppedBy(List<Term> partition, List<Atom.Ranked.Call> calls) {
+        List<Order> order = window.order().stream()
+                .map(key -> new Order(Instance.of(window).passedOn(key.value()), key.descending(), key.nullsFirst()))
+                .map(key -> isReversed ? key.reversed() : key)
+                .toList();
+        return Atom.Ranked.of(Rows.of(window), RankKind.ROW_NUMBER, partition, order)
+                .with(new Atom.Ranked.Window(window.asWindow().peerKeys(), calls));
     }
 
     /** Whether a result of the stack cuts its partitions, as the number of a session does. */

@@ -1,6 +1,5 @@
 package dev.shunt.planner.layout;
 
-import dev.shunt.planner.form.Instance;
 import dev.shunt.dataflow.Accumulator.Kind;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -10,6 +9,7 @@ import dev.shunt.planner.form.Atom;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Attribute.Measure;
 import dev.shunt.planner.form.Identity;
+import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Rows;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;

@@ -2,12 +2,10 @@ package dev.shunt.planner.normalize;
 
 import dev.shunt.algebra.AggregateCall;
 import dev.shunt.algebra.Frame;
-import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.planner.form.Atom;
-import dev.shunt.planner.form.Atom.Ranked.Order;
 import dev.shunt.planner.form.Attribute;
 import dev.shunt.planner.form.Dependencies;
 import dev.shunt.planner.form.Identity;
@@ -89,15 +87,8 @@ final class ShortRuns {
         if (needed.isEmpty()) {
             return Optional.empty();
         }
-        Atom.Ranked lower = below.window();
-        List<Order> order = lower.order().stream()
-                .map(key -> new Order(Instance.of(lower).passedOn(key.value()), key.descending(), key.nullsFirst()))
-                .map(key -> below.isReversed() ? key.reversed() : key)
-                .toList();
-        Atom.Ranked layer = Atom.Ranked.of(Rows.of(lower), RankKind.ROW_NUMBER, partition, order)
-                .with(new Atom.Ranked.Window(
-                        lower.asWindow().peerKeys(),
-                        Lists.concatenate(List.of(NEIGHBOURS, PREVIOUS), List.copyOf(needed.values()))));
+        Atom.Ranked layer = below.toppedBy(
+                partition, Lists.concatenate(List.of(NEIGHBOURS, PREVIOUS), List.copyOf(needed.values())));
         return WindowLayer.of(layer, live)
                 .filter(stacked -> !stacked.within().isEmpty())
                 .map(_ -> new ShortRuns(layer, keys, calls, areGroups));

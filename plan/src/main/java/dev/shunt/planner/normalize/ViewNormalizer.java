@@ -240,6 +240,12 @@ final class ViewNormalizer {
 
     private Draft outerJoin(Relation.Join join) {
         Draft left = filtered(draft(join.left()));
+        Optional<NormalRelation> onAStack = SessionTotals.addedBy(join)
+                .filter(_ -> stacks && !left.risky().contains(true))
+                .flatMap(totals -> SessionTotals.of(left, totals, rankings.live()));
+        if (onAStack.isPresent()) {
+            return Draft.safe(onAStack.get());
+        }
         Draft right = filtered(draft(join.right()));
         List<Boolean> risky = concatenate(left.risky(), right.risky());
         if (Risks.mayFail(join.condition(), risky)) {
