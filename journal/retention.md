@@ -35,6 +35,20 @@ The logged time is the lesser of the cluster's clock and of the last logged time
 
 A restore pauses expiry altogether. It could have gone on from the backup's time, but whoever restores an old backup most likely wants its oldest rows.
 
+## The limit, and what was measured
+A row that expires must be read once, and costs what its deletion by a client would. In a backlog of 5.4M rows on one busy node, the shards took 8.7 processor seconds, their scans and other background work 4.6,
+the expirer's thread 5.7 and the coordinator's loop 3.3. So that thread would fill a core at about 950,000 rows a second. [The benchmarks](../docs/benchmarks.md#retention) have the rates.
+
+What binds first is one transaction for each wait for an epoch: 65,536 rows four times a second gave 198,000 to 260,000 a second. We first made that the most. But where epochs take a second or more,
+as on forty machines, it would allow under 60,000. So a batch grows to three times that if rows come due so fast. That was reasoned, and not measured there.
+
+3M rows with a `DATE`, on 160 shards, went at the same 260,000 a second, so neither ties nor many shards make it read more.
+
+**What stands in the way.** Each changed row of totals is a request to its shard. With a row of totals for each row that expires, that was 36 of 48 processor seconds, and left 30,000 rows a second.
+`Snapshot` has no read of many keys.
+
 ## Checks
 `ExpirySimulationTest` has three nodes take turns, with lost commits and answers, deposed coordinators that go on, jumps of the clocks, and writers between a read and its commit.
-`promises/run ./shunt expiry` does the same to real processes, whose clocks it moves with libfaketime.
+`promises/run ./shunt expiry` does the same to real processes, whose clocks it moves with libfaketime. It held with seeds 1 and 2.
+
+The simulation passed 400 seeds. It fails on 30 of 30 without the keys that were read, on 26 without the monotonic clock, and on 30 if a longer period leaves the old frontier to decide what is deleted.
