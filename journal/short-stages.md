@@ -15,6 +15,10 @@ In the same run a backfill of 0.15 core-seconds lasted 46 s. Each node ran the s
 
 The other half of the 21 s is the rest of the epoch that is running when a long stage ends.
 
+## The estimate
+In a profile of the coordinator of forty machines, the model had 524 samples, and half of them timed expressions. 38 only looked up the clock's bean, in part inside the timed spans. It is kept now.
+A change without a budget gets a close look if the glance leaves little margin. That look now times briefly too, for 0.1 s and not 0.6, and only an objection brings the full timing. Neither was run there.
+
 ## Deep graphs
 An edit near the root of `HardGraph`'s 500 views has thousands of backfills and no rows. Its stages were not waiting for epochs, which take about 10 ms when empty. Each epoch went through all pairs of backfills, on the coordinator and on every shard.
 That is linear now. One node, one edit, processor seconds on an overloaded machine:
@@ -29,4 +33,4 @@ Placing is a third, as it is done twice if a fork has no patched reader. Neither
 
 ## Not built
 - **Stages inside one epoch,** each starting from its predecessor's result. It would save an empty epoch for each stage: 10 ms on one node, and mostly 40 to 150 on forty machines. It needs a timer in the engine, ids below the epoch's, and a second way to catch up.
-- **The estimate beside the build.** It is about 0.08 s of a small change, and 3% on forty machines. But it chooses between a fork and a second copy, and refuses what would fill a disk. Another plan in mid-flight costs a new generation, of a second or more, and a refusal would become a rollback.
+- **The estimate beside the build.** It is about 0.08 s of a small change, and 3 to 9% on forty machines, where close looks took 2 to 12 s. But it chooses between a fork and a second copy, and refuses what would fill a disk. Another plan in mid-flight costs a new generation, of a second or more, and a refusal would become a rollback.

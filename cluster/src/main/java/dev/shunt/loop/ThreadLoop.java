@@ -1,6 +1,7 @@
 package dev.shunt.loop;
 
 import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
 import java.time.Duration;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
@@ -8,6 +9,9 @@ import java.util.concurrent.TimeUnit;
 
 /** An event loop on a thread of its own. */
 public final class ThreadLoop implements EventLoop {
+    /** Looking it up takes longer than many of the things that are timed. */
+    private static final ThreadMXBean THREADS = ManagementFactory.getThreadMXBean();
+
     private final ScheduledExecutorService executor;
 
     public ThreadLoop(String name) {
@@ -37,7 +41,7 @@ public final class ThreadLoop implements EventLoop {
 
     @Override
     public long processorNanos() {
-        return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+        return THREADS.getCurrentThreadCpuTime();
     }
 
     @Override

@@ -44,6 +44,8 @@ final class Estimator {
 
     enum Look {
         GLANCE,
+        /** The samples of a close look, with the brief timing of a glance. That errs toward too much, so it misses no objection. */
+        CLOSER,
         CLOSE
     }
 
@@ -104,11 +106,14 @@ final class Estimator {
                                             Duration.ZERO, due.minus(term.loop().now()))))
                             : CompletableFuture.completedFuture(closer));
         }
-        boolean harmless = first.objections().isEmpty()
-                && (first.hasWideMargin() || first.forecast().estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK);
-        return harmless || look == Look.CLOSE
+        if (look != Look.CLOSE && !first.objections().isEmpty()) {
+            return rule(candidate.comparing(), Look.CLOSE);
+        }
+        boolean harmless = first.hasWideMargin() || first.forecast().estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK;
+        return harmless || look != Look.GLANCE
                 ? CompletableFuture.completedFuture(first)
-                : rule(candidate.comparing(), Look.CLOSE);
+                : rule(candidate.comparing(), Look.CLOSER)
+                        .thenCompose(closer -> confirm(candidate, Look.CLOSER, closer));
     }
 
     CompletableFuture<Ruling> rule(Candidate candidate, Look look) {
@@ -122,7 +127,7 @@ final class Estimator {
 
     private CompletableFuture<Ruling> rule(Candidate candidate, Look look, Duration delay, Duration deadline) {
         int shards = term.shape().shardCount();
-        Depth depth = look == Look.CLOSE ? candidate.scope.closeLook(shards) : candidate.scope.glance(shards);
+        Depth depth = look == Look.GLANCE ? candidate.scope.glance(shards) : candidate.scope.closeLook(shards);
         List<StoreId> stores = candidate.scope.sampled();
         Duration start = term.loop().now().plus(delay);
         var due = new CompletableFuture<Void>();
@@ -137,7 +142,7 @@ final class Estimator {
                                         SqlState.CLUSTER_UNAVAILABLE,
                                         "some shards give no samples, so the budget cannot be judged; see the coordinator's log");
                             }
-                            return surveyor.survey(look == Look.CLOSE ? sampledClosely(candidate) : stores, depth);
+                            return surveyor.survey(look == Look.GLANCE ? stores : sampledClosely(candidate), depth);
                         },
                         term.loop())
                 .thenComposeAsync(
@@ -201,9 +206,9 @@ final class Estimator {
     }
 
     private Ruling forecast(Candidate candidate, Look look, Observations observed) {
-        ExpressionTimer timer = look == Look.GLANCE
-                ? ExpressionTimer.forAGlance(term.loop()::processorNanos)
-                : new ExpressionTimer(term.loop()::processorNanos);
+        ExpressionTimer timer = look == Look.CLOSE
+                ? new ExpressionTimer(term.loop()::processorNanos)
+                : ExpressionTimer.forAGlance(term.loop()::processorNanos);
         var model = new CostModel(
                 candidate.plan,
                 candidate.scope,
