@@ -44,11 +44,11 @@ as on forty machines, it would allow under 60,000. So a batch grows to three tim
 
 3M rows with a `DATE`, on 160 shards, went at the same 260,000 a second, so neither ties nor many shards make it read more.
 
-**What stands in the way.** Each changed row of totals is a request to its shard. With a row of totals for each row that expires, that was 36 of 48 processor seconds, and left 30,000 rows a second.
+**What stands in the way.** Each changed row of totals is a request to its shard. With a row of totals for each row that expires, the expirer and the scans took 36 processor seconds for 0.9M rows, which left 30,000 rows a second.
 `Snapshot` has no read of many keys.
 
 ## Checks
 `ExpirySimulationTest` has three nodes take turns, with lost commits and answers, deposed coordinators that go on, jumps of the clocks, and writers between a read and its commit.
 `promises/run ./shunt expiry` does the same to real processes, whose clocks it moves with libfaketime. It held with seeds 1 and 2.
 
-The simulation passed 400 seeds. It fails on 30 of 30 without the keys that were read, on 26 without the monotonic clock, and on 30 if a longer period leaves the old frontier to decide what is deleted.
+The simulation passed 400 seeds. Most seeds fail if a transaction names no keys as read, if the monotonic clock is ignored, or if the frontier alone decides what is deleted.
