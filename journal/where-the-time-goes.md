@@ -84,3 +84,6 @@ It had [batches of 4,096 rows and the first steps for lookups](results/parcels-3
 
 ## With a coordinator that leads nothing
 Do writers keep their rate now, and is the tail shorter, although four nodes lead five shards?
+
+## The queue on a busy link
+Is the delay of small messages, while replicas are sent, a queue that a narrower window for downloads would shorten? One run changes that window every 3 s.
