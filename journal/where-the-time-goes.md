@@ -11,7 +11,7 @@ The slowest of forty sets each barrier, and copies grow with the shards, so a sm
 ## The method
 `scripts/record-machine` samples each machine twice a second: its processor ticks, link and disk, and the node's threads by name. Each node logs when it has scanned its shards' part of each backfill.
 `scripts/where-time-goes` makes the tables from those. Backfills overlap, so *half* adds up the time in which fewer than half the machines had scanned all that had begun, and likewise *90%* and *all*.
-The rest of a migration is its start, last sorts, epochs and checkpoint. Planning and the estimate come before it. Sending has no column of its own, as it is computing too: it is `transport`, and about half of `other`, where the machines' tunnels are.
+The rest of a migration is its start, last sorts, epochs and checkpoint. Planning and the estimate come before it. Sending has no column of its own, as it is computing too: it is `transport`, and about half of `other`, where the machines' tunnels are. So are the benchmark's reads and the recorder itself.
 
 ## At `e53ae9ef`
 One run, with no fault injected: [the report](results/parcels-3B-e53ae9ef.txt). It took 56 core-hours. Eight nodes ran a profiler. Neighbours took 9% of the time, and 49% and 35% from two machines.
@@ -67,7 +67,7 @@ In `FortyMachines` a change took 23.0, 24.7 and 24.6 s with three seeds, against
 ## Writers, and faults
 The next questions were where a transaction waits when the rate dips, whether the scheduling of backfills' threads can shorten that, and whether faults keep within the 10 s.
 So the second run timed each transaction's steps, and changed those threads' scheduling every 3 s. In change 11 one node was killed, and 34 s later the coordinator was frozen for 15 s.
-It had [batches of 4,096 rows and the first steps for lookups](results/parcels-3B-with-faults.txt), on other machines, which lost only 4% of their time. It took 46 core-hours.
+[It](results/parcels-3B-with-faults.txt) also had batches of 4,096 rows and the first steps for lookups, and other machines, which lost about 4% of their time. It took 46 core-hours.
 
 | Mean of a transaction's steps, ms | Asking the coordinator, for its `DELETE`s | Then the shards' leaders | Its commit |
 |---|--:|--:|--:|
@@ -75,7 +75,7 @@ It had [batches of 4,096 rows and the first steps for lookups](results/parcels-3
 | The worst 3 s of changes 02, 06 and 11, before the faults | 56-74 | 10-16 | 78-104 |
 
 - **The coordinator's machine was the bottleneck twice over.** Its own work took two of its four cores, and it led four shards like any other. Writers waited for it, and have 100 ms for each transaction.
-  And its shards were the last in every change but 02, 11 and 12, with tails of 2 to 8 s, though followers took a fifth of its work. **From 20 nodes on, it now leads no shard.**
+  And its shards were the last in changes 04 to 10, with tails of 2 to 8 s, though followers took up to a fifth of its work. **From 20 nodes on, it now leads no shard.**
 - **Wrong guess:** that a `DELETE` waits for the slowest of the leaders. We had begun to design counts from followers.
 - **A turn of 30 ms for backfills' threads gained nothing. Linux's idle class took about a quarter off both waits.** It was not taken: on a machine that others keep busy, such a thread gets 0.3% of a core, and a range waits for its piece.
 - **The dead node cost little:** the next epoch ended 1.6 s after the kill, and writers had half their rate for 6 s.
@@ -83,7 +83,16 @@ It had [batches of 4,096 rows and the first steps for lookups](results/parcels-3
   Writers then had 20-40% of their rate for 12 s, as the new coordinator compiled its code and rehearsed again, beside its shards.
 
 ## With a coordinator that leads nothing
-Do writers keep their rate now, and is the tail shorter, although four nodes lead five shards?
+Do writers keep their rate now, and is the tail shorter, although four nodes lead five shards? [The third run](results/parcels-3B-cf0c0095.txt) was at `cf0c0095`, with no fault, on a third set of machines, and took 39 core-hours.
+It also had differences that can be lent, cheaper lookups and the new format of runs, so it does not show this step's gain by itself. Writers' waits for the coordinator do: in their worst 3 s they fell from 74 ms to 28.
+
+| The 12 changes | Seconds | |
+|---|--:|---|
+| **Took** | **133** | With 99.98% of the rate, and 90% in the worst 10 s. The worst lag was 5.5 s |
+| The limit for the work that they did | 46 | 5,160 core-seconds, on 113 idle cores |
+| Half had scanned; 90%; all | 58.5; 74.5; 94.5 | The tail fell from 45 s to 20. The last were machines that lost 20-50% of their time, and those with five shards |
+
+Writers dipped twice. In change 02 a machine that lost half its time received 110 MB/s of replicas, and took about 0.2 s to say whether a deleted key had a row. After change 11, merges of its results wrote 110 to 170 MB/s on each machine, and epochs took 2.5 s.
 
 ## The queue on a busy link
 Is the delay of small messages, while replicas are sent, a queue that a narrower window for downloads would shorten? One run changes that window every 3 s.
