@@ -32,11 +32,13 @@ class RandomCarriedColumnsTest {
     private static final int IDS = 120;
 
     private static final String TABLES = """
-            CREATE TABLE t (id INT PRIMARY KEY, p BOOLEAN, a INT, ts TIMESTAMP, b INT, c TEXT, d NUMERIC, e TIMESTAMP, f BOOLEAN, g TEXT, h INT);
+            CREATE TABLE t (id INT PRIMARY KEY, p BOOLEAN, a INT, ts TIMESTAMP, b INT, c TEXT, d NUMERIC, e TIMESTAMP, f BOOLEAN, g TEXT, h INT,
+                i INT, j TEXT, q INT, l NUMERIC, m INT, o TEXT);
             CREATE TABLE u (id INT PRIMARY KEY, a INT, b INT, name TEXT);
             """;
 
-    private static final List<String> COLUMNS = List.of("b", "c", "d", "e", "f", "g", "h");
+    private static final List<String> COLUMNS =
+            List.of("b", "c", "d", "e", "f", "g", "h", "i", "j", "q", "l", "m", "o");
 
     /** What the columns are carried through. */
     private static final List<String> STEPS = List.of(
@@ -73,6 +75,7 @@ class RandomCarriedColumnsTest {
                         "a store gains columns again",
                         "a widened store is forked",
                         "a fork gains columns",
+                        "an unread column is kept",
                         "columns are gained with failovers",
                         "columns are gained while falling behind",
                         "a run is kept");
@@ -83,7 +86,7 @@ class RandomCarriedColumnsTest {
     void staysEqualToPostgres(int seed) throws SQLException {
         random = new Random(new Random(seed).nextLong());
         IntStream.range(0, 2 + random.nextInt(2)).forEach(_ -> steps.add(pick(STEPS)));
-        carry(2);
+        carry(seed % 3 == 0 ? 7 : 2);
         // Every fifth graph starts as the last release stored it.
         var level = new AtomicInteger(seed % 5 == 4 ? 5 : Widening.FEATURE_LEVEL);
         try (Connection postgres = Postgres.shared().freshDatabase()) {
@@ -109,8 +112,9 @@ class RandomCarriedColumnsTest {
         int choice = random.nextInt(10);
         if (choice < 7) {
             carry(1 + random.nextInt(2));
-        } else if (choice == 7 && carried.size() > 1) {
-            carried.remove(random.nextInt(carried.size()));
+        }
+        if ((choice == 7 || random.nextInt(4) == 0) && carried.size() > 2) {
+            carried.remove(random.nextInt(carried.size() - 1));
         }
         if (choice >= 5 && random.nextBoolean()) {
             filter = pick(List.of("true", "a <> 3", "id % 7 > 0", "ts IS NOT NULL"));
@@ -197,6 +201,13 @@ class RandomCarriedColumnsTest {
                         plan.transition().storesById().get(derived.widenedFrom().get());
                 reach("a " + store.getClass().getSimpleName() + " gains columns", true);
                 reach("a store gains columns again", narrower.widening().isPresent());
+                int labelled = plan.next().labels().stream()
+                        .filter(label -> label.store().equals(store.id()))
+                        .mapToInt(label -> label.columns().size())
+                        .sum();
+                reach(
+                        "an unread column is kept",
+                        labelled < derived.inputs().getFirst().flow().columns().size());
                 reach("a fork gains columns", narrower.forkOf().isPresent());
             } else if (store instanceof Store.Derived derived) {
                 reach(

@@ -11,6 +11,7 @@ import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.BiPredicate;
@@ -45,11 +46,16 @@ record WantedRows(RowDesign design, List<RowDesign.Column> columns, List<Edge> e
 
     /**
      * The new edges with the store's columns. Unread ones are taken from the only old edge, if it has the same input.
+     *
+     * @param positions may go on beyond the store's
      */
     Optional<List<Edge>> arranged(Store.Derived store, List<Integer> positions, BiPredicate<Edge, Edge> sameInput) {
         List<Edge> before = reuse.circuit().edgesInto(Part.whole(store.id()));
         Edge old = before.getFirst();
-        boolean hasUnread = old.columns().size() > positions.size();
+        int width = Math.max(
+                old.columns().size(),
+                1 + positions.stream().mapToInt(each -> each).max().orElse(-1));
+        boolean hasUnread = width > positions.size();
         if (hasUnread && (before.size() > 1 || edges.size() > 1 || !sameInput.test(old, edges.getFirst()))) {
             return Optional.empty();
         }
@@ -58,6 +64,7 @@ record WantedRows(RowDesign design, List<RowDesign.Column> columns, List<Edge> e
             EdgePair pair = hasUnread ? EdgePair.of(old, own, reuse) : new EdgePair(old, own, 0);
             Edge edge = pair.next();
             var row = new ArrayList<>(pair.old().columns());
+            row.addAll(Collections.nCopies(width - row.size(), null));
             for (int i = 0; i < positions.size(); i++) {
                 row.set(positions.get(i), edge.columns().get(i));
             }
@@ -112,23 +119,19 @@ record WantedRows(RowDesign design, List<RowDesign.Column> columns, List<Edge> e
         List<Integer> inOrder = design.shape() instanceof Store.Check
                 ? IntStream.range(0, columns.size()).boxed().toList()
                 : design.keysFirst();
-        return create(Optional.empty(), inverse(inOrder), method, view);
-    }
-
-    /** From the place of each column to the column in each place, or back. */
-    static List<Integer> inverse(List<Integer> permutation) {
-        return IntStream.range(0, permutation.size())
-                .mapToObj(permutation::indexOf)
-                .toList();
+        List<Integer> positions =
+                IntStream.range(0, inOrder.size()).mapToObj(inOrder::indexOf).toList();
+        return create(Optional.empty(), positions, edgesGiving(inOrder), method, view);
     }
 
     /** A store that is owed all its rows, and has each column in the given position. */
-    PlacedStore create(Optional<Widening> widening, List<Integer> positions, Method method, String view) {
+    PlacedStore create(
+            Optional<Widening> widening, List<Integer> positions, List<Edge> arranged, Method method, String view) {
         var id = new StoreId(reuse.nextNumber());
         reuse.put(
                 Stores.widened(Stores.like(design.shape(), id, List.of(), Optional.empty()), widening),
                 label(id, positions));
-        List<Edge> arranged = edgesGiving(inverse(positions));
+
         reuse.add(
                 new BuildStep(
                         Part.whole(id),

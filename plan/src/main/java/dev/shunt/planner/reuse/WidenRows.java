@@ -16,6 +16,8 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.function.IntFunction;
+import java.util.function.IntPredicate;
 import java.util.function.IntUnaryOperator;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -28,14 +30,19 @@ import java.util.stream.IntStream;
  * be told its values by the deciding columns alone. For its readers, see {@link WiderStores}.
  */
 final class WidenRows implements ReuseRule<WantedRows> {
+    /** A store that holds more columns which nothing reads is built again, and so sheds them. */
+    private static final double MOST_UNREAD_SHARE = 0.1;
+
     /**
      * @param positions of each of the design's columns. Those of the live store come first
+     * @param edges give all columns of the wider store, in its order
      * @param narrower gives the store that has the wanted rows
      */
     private record Match(
             Store.Derived live,
             int width,
             List<Integer> positions,
+            List<Edge> edges,
             OptionalInt decidingWidth,
             Supplier<StoreId> narrower) {}
 
@@ -61,9 +68,10 @@ final class WidenRows implements ReuseRule<WantedRows> {
         PlacedStore placed = wanted.create(
                 widening,
                 match.positions,
+                match.edges,
                 widening.isPresent() ? Method.ADD_COLUMNS : Method.WIDEN,
                 wanted.columns().get(match.positions.indexOf(match.width)).view());
-        int added = match.positions.size() - match.width;
+        int added = match.edges.getFirst().columns().size() - match.width;
         if (match.live instanceof Store.Ranking old && old.stack().isPresent()) {
             var wider = (Store.Ranking) reuse.circuit().store(placed.store());
             reuse.circuit().put(wider.withStack(shifted(old.stack().get(), match.width, added)));
@@ -80,13 +88,15 @@ final class WidenRows implements ReuseRule<WantedRows> {
                 .toList());
     }
 
+    /** Identities say nothing of a column that is not read, so a store that has one needs the proof of a patch. */
     private static Optional<Match> withTheSameRows(WantedRows wanted, Label label) {
         List<Integer> places = IntStream.range(0, wanted.columns().size())
                 .mapToObj(column -> column < wanted.design().fixedWidth()
                         ? column
                         : label.find(wanted.columns().get(column).id()).orElse(Pairing.NONE))
                 .toList();
-        return match(wanted, wanted.reuse().live().store(label), places, label::store);
+        return match(wanted, wanted.reuse().live().store(label), places, label::store)
+                .filter(match -> match.edges.getFirst().columns().size() == places.size());
     }
 
     /** Were all columns stored again anyway, the fork would only add work. */
@@ -94,15 +104,15 @@ final class WidenRows implements ReuseRule<WantedRows> {
         ReuseState reuse = wanted.reuse();
         for (Store.Derived store : wanted.predecessors().all()) {
             List<Edge> before = reuse.circuit().edgesInto(Part.whole(store.id()));
-            if (before.getFirst().columns().size() >= wanted.columns().size()
+            List<Integer> likely = wanted.placesAmong(before, (_, _) -> false);
+            List<Integer> old = columnsWhere(likely, place -> place != Pairing.NONE);
+            if (old.size() == likely.size()
+                    || old.size()
+                            < (1 - MOST_UNREAD_SHARE)
+                                    * before.getFirst().columns().size()
                     || !reuse.mayWiden(wanted.design(), reuse.live().labels().get(store.id()))) {
                 continue;
             }
-            List<Integer> likely = wanted.placesAmong(before, (_, _) -> false);
-            List<Integer> old = IntStream.range(0, likely.size())
-                    .filter(column -> likely.get(column) != Pairing.NONE)
-                    .boxed()
-                    .toList();
             WantedRows narrow = wanted.only(old);
             Optional<Match> found = PatchRows.match(narrow, store)
                     .toOptional()
@@ -125,11 +135,7 @@ final class WidenRows implements ReuseRule<WantedRows> {
         return Optional.empty();
     }
 
-    /**
-     * Empty if the live store holds a column that nothing reads any more. It is then built again, and so sheds that.
-     *
-     * @param places for each column its position in the live store, or {@link Pairing#NONE}
-     */
+    /** @param places for each column its position in the live store, or {@link Pairing#NONE} */
     private static Optional<Match> match(
             WantedRows wanted, Store.Derived live, List<Integer> places, Supplier<StoreId> narrower) {
         int width = wanted.reuse()
@@ -146,22 +152,30 @@ final class WidenRows implements ReuseRule<WantedRows> {
         if (live instanceof Store.Check
                 || !Stores.sameShape(live, wanted.design().shape())
                 || wider == width
-                || positions.size() != wider
-                || positions.stream().distinct().count() != wider) {
+                || positions.stream().distinct().count() != positions.size()) {
             return Optional.empty();
         }
         boolean endsInSortValues = live instanceof Store.Ranking ranking
                 && !ranking.appendedSortValues().isEmpty();
         OptionalInt deciding =
                 endsInSortValues ? OptionalInt.empty() : decidingWidth(wanted.design(), positions, width);
-        return Optional.of(new Match(live, width, List.copyOf(positions), deciding, narrower));
+        return wanted.arranged(live, positions, (old, edge) -> Difference.readSameStores(old, edge, wanted.reuse()))
+                .map(edges -> new Match(live, width, List.copyOf(positions), edges, deciding, narrower));
     }
 
     /** Empty also if it takes all the old columns, as then as much would be shuffled as for a build. */
     private static OptionalInt decidingWidth(RowDesign design, List<Integer> positions, int width) {
-        List<Integer> inOrder = WantedRows.inverse(positions);
+        IntFunction<List<Integer>> before = place -> columnsWhere(positions, position -> position < place);
+        List<Integer> added = columnsWhere(positions, position -> position >= width);
         return IntStream.range(Math.max(1, design.fixedWidth()), width)
-                .filter(count -> design.decides(inOrder.subList(0, count), inOrder.subList(width, inOrder.size())))
+                .filter(count -> design.decides(before.apply(count), added))
                 .findFirst();
+    }
+
+    private static List<Integer> columnsWhere(List<Integer> positions, IntPredicate test) {
+        return IntStream.range(0, positions.size())
+                .filter(column -> test.test(positions.get(column)))
+                .boxed()
+                .toList();
     }
 }
