@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.dataflow.Store;
 import dev.shunt.differential.model.Dice;
+import dev.shunt.differential.model.Edit;
+import dev.shunt.differential.model.RefitEdit;
+import dev.shunt.differential.model.Schema;
 import dev.shunt.differential.model.Write;
 import dev.shunt.planner.Plan;
 import java.sql.SQLException;
@@ -36,6 +39,37 @@ class RandomEditsTest {
     @Test
     void theSumOfAChangelogEqualsItsView() throws Exception {
         Seeds.run(6, (dice, oracle) -> runChain(dice, oracle, true));
+    }
+
+    @Test
+    void viewsAreRightOverATableThatIsTestedOrCopied() throws Exception {
+        Seeds.run(10, (dice, oracle) -> {
+            Scenario scenario = Scenario.draw(dice, oracle, 5);
+            try (var graph = new LocalGraph(dice, oracle, scenario.schema(), dice.percent(30))) {
+                graph.epoch(scenario.load(), 0);
+                for (int link = 1; link <= CHAIN_LENGTH; link++) {
+                    Change change =
+                            link % 3 == 0 ? Change.draw(dice, oracle, graph.schema()) : drawRefit(dice, oracle, graph);
+                    try {
+                        migrate(dice, graph, change, graph.begin(change.after(), false));
+                    } catch (Mismatch mismatch) {
+                        throw mismatch.after("Change %d of the chain: %s".formatted(link, change));
+                    }
+                }
+            }
+        });
+    }
+
+    /** PostgreSQL judges the edit on rows that fit. Others come while it is built. */
+    private static Change drawRefit(Dice dice, Oracle oracle, LocalGraph graph) throws SQLException {
+        Edit edit = dice.oneOf(RefitEdit.values());
+        Optional<Schema> after = edit.apply(dice, graph.schema());
+        if (after.isPresent()) {
+            graph.epoch(RefitEdit.deleteMisfits(graph.schema(), after.get()), 0);
+        }
+        return after.isPresent() && oracle.accepts(after.get())
+                ? new Change(List.of(edit), graph.schema(), after.get())
+                : Change.draw(dice, oracle, graph.schema());
     }
 
     void runChain(Dice dice, Oracle oracle, boolean changelogs) throws SQLException {
@@ -86,6 +120,10 @@ class RandomEditsTest {
             graph.cancel();
             exercise(dice, graph, "after the migration was cancelled");
             return false;
+        }
+        if (change.edits().stream().anyMatch(RefitEdit.class::isInstance)) {
+            graph.epoch(RefitEdit.deleteMisfits(change.before(), change.after()), 0);
+            graph.checkpoint();
         }
         graph.holdAndSwap(plan, change.after());
         exercise(dice, graph, "after the swap");

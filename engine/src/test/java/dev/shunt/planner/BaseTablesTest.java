@@ -161,7 +161,7 @@ class BaseTablesTest {
             id INT PRIMARY KEY | id INT, x INT, PRIMARY KEY (id, x) | Give it a DEFAULT
             id INT PRIMARY KEY, x INT | id INT PRIMARY KEY, x DATE | no cast
             id INT PRIMARY KEY, x TIMESTAMP | id INT PRIMARY KEY, x TIME | no cast
-            id INT PRIMARY KEY, x TIMESTAMP | id INT PRIMARY KEY, x TIMESTAMPTZ | time zone
+            id INT PRIMARY KEY, x TIMESTAMP | id INT PRIMARY KEY, x TIMESTAMPTZ); SET TIME ZONE 'Asia/Tokyo'; CREATE TABLE u (id INT | time zone
             """)
     void whatCouldLoseOrMisnameAValueIsRefused(String before, String after, String message) {
         var planner = new Planner();
@@ -220,6 +220,19 @@ class BaseTablesTest {
 
         assertThat(versions.getLast().catalog().tables())
                 .isEqualTo(versions.get(3).catalog().tables());
+    }
+
+    @Test
+    void aTimestampBecomesAnInstantInUtc() throws SQLException {
+        Postgres.execute(postgres, "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + TABLE.formatted("TIMESTAMP"));
+        try (var rig = new PlannerRig(postgres, graph(TABLE.formatted("TIMESTAMP")))) {
+            rig.mirror("INSERT INTO t VALUES (1, 1, '2026-03-02 10:00')");
+            Plan plan = rig.begin(graph(TABLE.formatted("TIMESTAMPTZ")), CAREFUL);
+            assertThat(rig.fill().failures()).isEmpty();
+            rig.swap(plan);
+
+            assertThat(rig.read("t")).containsExactly(List.of("1", "1", "2026-03-02 10:00:00+00"));
+        }
     }
 
     @Test

@@ -117,6 +117,7 @@ final class Planning {
         if (!base.refits().isEmpty() && featureLevel < RefitPlanning.LEVEL) {
             throw RefitPlanning.tooNew(base.refits().getFirst(), featureLevel);
         }
+        base.requireNoCastIn(sources);
         List<Store.Table> filled = base.filledStores();
         // Views take such a table for one that has its rows already, so all their new state is backfilled from it.
         LiveState assumed = filled.isEmpty()

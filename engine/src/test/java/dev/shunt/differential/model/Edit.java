@@ -6,7 +6,7 @@ import java.util.Optional;
 import java.util.stream.Stream;
 
 /** One kind of change to a graph. It may break a reader of the view, which PostgreSQL is asked to tell. */
-public sealed interface Edit permits HarmlessEdit, JoinEdit, RuleEdit, TableEdit, TrapEdit {
+public sealed interface Edit permits HarmlessEdit, JoinEdit, RefitEdit, RuleEdit, TableEdit, TrapEdit {
     /**
      * The system property {@code fuzz.edits}, a pattern for their names, spends a run on some of them. It must match one
      * that fits any graph, such as ADD_VIEW, or drawing may not end.

@@ -31,6 +31,17 @@ public record Table(String name, List<Column> columns, int keyWidth, Map<String,
             return new Column(name, wider, notNull, defaultValue);
         }
 
+        Column narrowed() {
+            String narrower = switch (type) {
+                case "BIGINT" -> "INT";
+                case "INT" -> "SMALLINT";
+                case "TEXT" -> "VARCHAR(8)";
+                case "NUMERIC(12,2)", "NUMERIC(16,2)" -> "NUMERIC(9,2)";
+                default -> type;
+            };
+            return new Column(name, narrower, notNull, defaultValue);
+        }
+
         /** In a wider type whose values are stored in another way. */
         Column converted() {
             String wider = switch (type) {

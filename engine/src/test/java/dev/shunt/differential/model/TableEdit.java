@@ -46,7 +46,7 @@ public enum TableEdit implements Edit {
     }
 
     /** Keeps the views within the column's {@link Domain}, and so their rows determined. */
-    private static Schema castBack(Column old, Schema schema) {
+    static Schema castBack(Column old, Schema schema) {
         return schema.rewriting(
                 text -> text.replaceAll("\\br_\\d+\\." + old.name() + "\\b", "CAST($0 AS " + old.type() + ")"));
     }

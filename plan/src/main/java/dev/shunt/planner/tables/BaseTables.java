@@ -19,6 +19,8 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.Refusal;
 import dev.shunt.sql.parse.RenamingComments;
+import dev.shunt.sql.syntax.Definition;
+import dev.shunt.sql.text.GraphText;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
@@ -40,6 +42,7 @@ public final class BaseTables {
     private final Catalog catalog;
     private final IntSupplier numbers;
     private final Moves moves;
+    private final List<String> castInUtc = new ArrayList<>();
     private final List<String> dropped;
     private final List<Refit> refits = new ArrayList<>();
     private final boolean allowDataLoss;
@@ -77,6 +80,20 @@ public final class BaseTables {
 
     public List<TableChange> changes() {
         return changes;
+    }
+
+    /** In a graph with a zone of its own, nobody would expect a stored time to be cast in UTC. */
+    public void requireNoCastIn(List<SourceFile> desired) {
+        Stream.concat(castInUtc.stream(), refits.stream().flatMap(refit -> refit.castInUtc().stream()))
+                .findFirst()
+                .filter(_ ->
+                        new GraphText(desired).sqlOf(Definition.TimeZone.NAME).isPresent())
+                .ifPresent(column -> {
+                    throw new Refusal(
+                            ("Cannot change the type of %s: stored values are cast in UTC, and the graph sets a time zone."
+                                            + " Add a new column, fill it with UPDATE, and drop the old one.")
+                                    .formatted(column));
+                });
     }
 
     public List<Refit> refits() {
@@ -195,6 +212,7 @@ public final class BaseTables {
                 .ifPresent(floor -> reasons.add(
                         "views of the last days drop the rows that they had passed by " + Instant.ofEpochMilli(floor)));
         Refit refit = Refit.inPlace(catalog, before, after);
+        castInUtc.addAll(refit.castInUtc());
         if (refit.testsRows()) {
             reasons.add(
                     "its stored rows are tested, and stay as they are" + (converts ? ", to be converted on read" : ""));

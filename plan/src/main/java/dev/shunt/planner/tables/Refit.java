@@ -44,6 +44,7 @@ public final class Refit {
     private final List<Optional<LiveRows.Column>> origins;
 
     private final List<Fault> faults;
+    private final List<String> castInUtc = new ArrayList<>();
 
     private Refit(Kind kind, Writable table, LiveRows rows, List<Optional<String>> liveNames) {
         this.kind = kind;
@@ -78,6 +79,11 @@ public final class Refit {
 
     Writable table() {
         return table;
+    }
+
+    /** The columns whose new values depend on a time zone. */
+    List<String> castInUtc() {
+        return castInUtc;
     }
 
     boolean fillsAStore() {
@@ -194,6 +200,9 @@ public final class Refit {
                                         change.to().sqlName(),
                                         why));
             });
+            if (change.dependsOnTheZone()) {
+                castInUtc.add(name);
+            }
             if (!change.losesNothing()) {
                 String message = "the value in column \"%s\" does not fit the type %s"
                         .formatted(definition.name(), definition.type().sqlName());

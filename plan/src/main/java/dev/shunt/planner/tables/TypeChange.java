@@ -15,9 +15,7 @@ import java.util.Optional;
 record TypeChange(Type from, Type to) {
     /** Why no value can be converted, if none can. */
     Optional<String> obstacle() {
-        if (dependsOnTheZone()) {
-            return Optional.of("its values would depend on a time zone");
-        } else if (losesNothing()) {
+        if (losesNothing()) {
             return Optional.empty();
         }
         try {
@@ -28,7 +26,8 @@ record TypeChange(Type from, Type to) {
         }
     }
 
-    private boolean dependsOnTheZone() {
+    /** Stored values are cast in UTC. */
+    boolean dependsOnTheZone() {
         return (from.kind().element() == Kind.TIMESTAMPTZ) != (to.kind().element() == Kind.TIMESTAMPTZ);
     }
 
