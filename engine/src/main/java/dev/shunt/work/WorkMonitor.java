@@ -4,14 +4,6 @@ package dev.shunt.work;
 public interface WorkMonitor {
     WorkMonitor NONE = new WorkMonitor() {};
 
-    /** For elastic work that has no other limit. */
-    WorkMonitor GIVING_WAY = new WorkMonitor() {
-        @Override
-        public void check() {
-            Credits.OF_NODE.giveWay();
-        }
-    };
-
     /** Called often, also from within functions. */
     default void check() {}
 

@@ -42,6 +42,7 @@ import dev.shunt.trace.RunFormat;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.work.Credits;
+import dev.shunt.work.SpareCores;
 import dev.shunt.work.WorkContext;
 import dev.shunt.worker.EngineWarmUp;
 import dev.shunt.worker.TaskTimes;
@@ -120,7 +121,8 @@ public final class Node {
         Trail trail = FileTrail.open(folder.path());
         WorkContext work = WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD, MemoryBudget::poolBytesBeforeSpills);
         var builds = new BuildResources(
-                        Executors.newFixedThreadPool(cores, Urgency.ELASTIC.daemons("build-")),
+                        SpareCores.OF_NODE.ofBackfills(
+                                Executors.newFixedThreadPool(cores, Urgency.ELASTIC.daemons("build-"))),
                         cores,
                         memory.buildBytes())
                 .drawingOn(work)

@@ -119,7 +119,7 @@ final class MappedFile {
 
     private boolean isSlowToTouch(long offset) {
         long start = System.nanoTime();
-        touched += bytes.get(ValueLayout.JAVA_BYTE, offset);
+        keep(bytes.get(ValueLayout.JAVA_BYTE, offset));
         return System.nanoTime() - start > FAULT_NANOS;
     }
 
@@ -132,14 +132,21 @@ final class MappedFile {
     }
 
     private void touch(long[] offsets, int[] lengths, int count) {
-        int sum = touched;
+        int sum = 0;
         for (int block = 0; block < count; block++) {
             for (int at = 0; at < Math.min(lengths[block], 4096); at += CACHE_LINE_BYTES) {
                 sum += bytes.get(ValueLayout.JAVA_BYTE, offsets[block] + at);
             }
             sum += bytes.get(ValueLayout.JAVA_BYTE, offsets[block] + lengths[block] - 1);
         }
-        touched = sum;
+        keep(sum);
+    }
+
+    /** Keeps the compiler from dropping the loads. It seldom writes, as the threads that read this file would all miss their caches. */
+    private void keep(int sum) {
+        if (sum == touched) {
+            touched++;
+        }
     }
 
     /**

@@ -7,6 +7,7 @@ import dev.shunt.value.RowCodec;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 import java.util.List;
 
 /**
@@ -400,17 +401,23 @@ public final class PackedColumns implements SortedColumns {
         if (spans == null) {
             return false;
         }
-        byte[] texts = values.prefix == 0 ? bytes : values.join(spans);
-        long[] ofRows = kind == PLAIN ? spans : new long[until - from];
-        if (kind != PLAIN) {
-            integers.read(null, from, until, ofRows, 0);
-            for (int row = 0; row < ofRows.length; row++) {
-                ofRows[row] = spans[(int) ofRows[row]];
+        boolean fits = values.prefix == 0
+                ? into.tryTakeUtf8(until - from, bytes, values.startOf(firstCode), values.startOf(untilCode), spans)
+                : into.tryJoinUtf8(
+                        until - from, bytes, Utf8Vector.span(values.first - values.prefix, values.prefix), spans);
+        if (fits) {
+            long[] ofRows = into.spans();
+            int first = into.advance(until - from);
+            if (kind == PLAIN) {
+                System.arraycopy(spans, 0, ofRows, first, spans.length);
+            } else {
+                integers.read(null, from, until, ofRows, first);
+                for (int row = first; row < first + until - from; row++) {
+                    ofRows[row] = spans[(int) ofRows[row]];
+                }
             }
         }
-        return values.prefix > 0
-                ? into.tryAddUtf8(new Utf8Vector(texts, ofRows), 0, texts.length)
-                : into.tryAddUtf8(new Utf8Vector(texts, ofRows), values.startOf(firstCode), values.startOf(untilCode));
+        return fits;
     }
 
     private int code(int[] rows, int index) {
@@ -469,29 +476,14 @@ public final class PackedColumns implements SortedColumns {
             return anyText ? spans : null;
         }
 
-        /** Puts the prefix before each of these texts, in a new array, to which it moves their spans. */
-        byte[] join(long[] spans) {
-            int total = 0;
-            for (long span : spans) {
-                total += span == Utf8Vector.NULL ? 0 : prefix + (int) span;
-            }
-            var joined = new byte[total];
-            for (int index = 0, at = 0; index < spans.length; index++) {
-                if (spans[index] != Utf8Vector.NULL) {
-                    int length = (int) spans[index];
-                    System.arraycopy(bytes, first - prefix, joined, at, prefix);
-                    System.arraycopy(bytes, (int) (spans[index] >>> Integer.SIZE), joined, at + prefix, length);
-                    spans[index] = Utf8Vector.span(at, prefix + length);
-                    at += prefix + length;
-                }
-            }
-            return joined;
-        }
-
         Utf8Vector joined(int code) {
             long span = spanOf(code);
-            long[] spans = {span == NO_TEXT ? Utf8Vector.NULL : span};
-            return new Utf8Vector(join(spans), spans);
+            if (span == NO_TEXT) {
+                return new Utf8Vector(bytes, new long[] {Utf8Vector.NULL});
+            }
+            byte[] joined = Arrays.copyOfRange(bytes, first - prefix, first + (int) span);
+            System.arraycopy(bytes, (int) (span >>> Integer.SIZE), joined, prefix, (int) span);
+            return new Utf8Vector(joined, new long[] {Utf8Vector.span(0, joined.length)});
         }
 
         Object get(int code) {

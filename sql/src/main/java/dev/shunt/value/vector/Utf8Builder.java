@@ -8,7 +8,7 @@ final class Utf8Builder {
     /** Much larger arrays find no room in a heap that is fragmented. */
     private static final int MOST_BYTES = 64 << 20;
 
-    private final long[] spans;
+    final long[] spans;
     private byte[] bytes = {};
     private int used;
 
@@ -39,7 +39,7 @@ final class Utf8Builder {
         int count = texts.spans().length;
         long length = texts.totalLength(count);
         if (texts.bytes().length <= length + length / 8) {
-            return trySetAll(first, texts, 0, texts.bytes().length);
+            return tryTake(first + count, texts.bytes(), 0, texts.bytes().length, texts.spans(), spans, first);
         }
         long needed = used + length;
         if (!tryReserve(first + count, needed)) {
@@ -59,22 +59,47 @@ final class Utf8Builder {
         return true;
     }
 
-    /** The same for texts that all lie between two places, with one copy. Rows that share their bytes go on doing so. */
-    boolean trySetAll(int first, Utf8Vector texts, int from, int until) {
-        long[] own = texts.spans();
-        if (!tryReserve(first + own.length, (long) used + until - from)) {
+    /** Copies the bytes between two places at once, and moves these spans along. Then {@code rows} rows have theirs. */
+    boolean tryTake(int rows, byte[] source, int from, int until, long[] own) {
+        return tryTake(rows, source, from, until, own, own, 0);
+    }
+
+    private boolean tryTake(int rows, byte[] source, int from, int until, long[] own, long[] into, int first) {
+        if (!tryReserve(rows, (long) used + until - from)) {
             return false;
         }
-        System.arraycopy(texts.bytes(), from, bytes, used, until - from);
+        System.arraycopy(source, from, bytes, used, until - from);
         long moved = (long) (used - from) << Integer.SIZE;
         for (int row = 0; row < own.length; row++) {
-            spans[first + row] = own[row] + (moved & ~(own[row] >> (Long.SIZE - 1)));
+            into[first + row] = own[row] + (moved & ~(own[row] >> (Long.SIZE - 1)));
         }
         used += until - from;
         return true;
     }
 
-    /** The same for some rows of strings, each of which is encoded once. If it fails, the rows are still NULL. */
+    /** The same, but each text gets the bytes of the span {@code prefix} before it. */
+    boolean tryJoin(int rows, byte[] source, long prefix, long[] own) {
+        int shared = (int) prefix;
+        long needed = used;
+        for (long span : own) {
+            needed += span == Utf8Vector.NULL ? 0 : shared + (int) span;
+        }
+        if (!tryReserve(rows, needed)) {
+            return false;
+        }
+        for (int index = 0; index < own.length; index++) {
+            if (own[index] != Utf8Vector.NULL) {
+                int length = (int) own[index];
+                System.arraycopy(source, (int) (prefix >>> Integer.SIZE), bytes, used, shared);
+                System.arraycopy(source, (int) (own[index] >>> Integer.SIZE), bytes, used + shared, length);
+                own[index] = Utf8Vector.span(used, shared + length);
+                used += shared + length;
+            }
+        }
+        return true;
+    }
+
+    /** Sets rows from one on to some strings, each of which is encoded once. If it fails, the rows are still NULL. */
     boolean trySetAll(int first, Vector.Coded texts, int from, int until) {
         var rowOfCode = new int[texts.dictionary().length];
         for (int index = from, row = first; index < until; index++, row++) {

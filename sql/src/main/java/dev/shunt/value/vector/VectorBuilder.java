@@ -99,11 +99,21 @@ public final class VectorBuilder {
         return added;
     }
 
-    /** Likewise for all the texts of a vector, which lie between two places of its bytes. */
-    boolean tryAddUtf8(Utf8Vector vector, int from, int until) {
-        boolean added = hasOrTakesUtf8() && texts.trySetAll(size, vector, from, until);
-        size += added ? vector.spans().length : 0;
-        return added;
+    /**
+     * Takes the bytes of the next {@code rows} texts, which lie between two places, and moves their spans to its own. The caller then puts
+     * those into {@link #spans}.
+     */
+    boolean tryTakeUtf8(int rows, byte[] source, int from, int until, long[] spans) {
+        return hasOrTakesUtf8() && texts.tryTake(size + rows, source, from, until, spans);
+    }
+
+    /** The same for texts that each lack a prefix. */
+    boolean tryJoinUtf8(int rows, byte[] source, long prefix, long[] spans) {
+        return hasOrTakesUtf8() && texts.tryJoin(size + rows, source, prefix, spans);
+    }
+
+    long[] spans() {
+        return texts.spans;
     }
 
     /** Tells of a vector that will be added. If its texts are bytes, any strings before them are encoded, which costs less than the reverse. */

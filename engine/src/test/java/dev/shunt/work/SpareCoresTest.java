@@ -1,0 +1,37 @@
+package dev.shunt.work;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayDeque;
+import java.util.Queue;
+import java.util.concurrent.Executor;
+import org.junit.jupiter.api.Test;
+
+class SpareCoresTest {
+    private static final long MILLISECOND = 1_000_000;
+
+    private long now;
+    private final SpareCores cores = new SpareCores(2, () -> now, nanos -> now += nanos);
+    private final Queue<Runnable> running = new ArrayDeque<>();
+    private final Executor backfills = cores.ofBackfills(running::add);
+    private final WorkMonitor merge = cores.newMonitor();
+
+    @Test
+    void aMergeGetsAnEighthOfItsTimeWhileBackfillsTakeAllCoresAndAllOfItOnceOneIsFree() {
+        backfills.execute(() -> {});
+        backfills.execute(() -> {});
+        assertThat(millisecondsFor(100)).isEqualTo(800);
+
+        running.remove().run();
+        assertThat(millisecondsFor(100)).isEqualTo(100);
+    }
+
+    private long millisecondsFor(int ofWork) {
+        long start = now;
+        for (int step = 0; step < ofWork; step++) {
+            now += MILLISECOND;
+            merge.check();
+        }
+        return (now - start) / MILLISECOND;
+    }
+}
