@@ -9,7 +9,7 @@ final class Candidates {
     final int[] blocks;
     int count;
 
-    /** A long for each, which lasts for one call. */
+    /** A long for each, which lasts for one step of a search. */
     final long[] scratch;
 
     Candidates(Keys keys, int capacity) {
@@ -19,28 +19,39 @@ final class Candidates {
         scratch = new long[capacity];
     }
 
-    /** Moves those from one place up to another that pass a filter to {@code target}, and returns where they end. */
-    int filter(BloomFilter filter, int keyWidth, int from, int until, int target) {
+    /** Keeps those that pass a filter. */
+    void filter(BloomFilter filter, int keyWidth) {
         long[] hashes = keys.hashes(keyWidth);
-        long[] lacking = scratch;
-        // Two loops, as the filter's cache misses overlap only while no store's address depends on them.
-        for (int place = from; place < until; place++) {
-            lacking[place] = filter.lackingBits(hashes[indexes[place]]);
+        for (int place = 0; place < count; place++) {
+            scratch[place] = filter.lackingBits(hashes[indexes[place]]);
         }
-        int kept = target;
-        for (int place = from; place < until; place++) {
+        keepPassed();
+    }
+
+    /** Tests so many from one on, each against its own filter. Null passes all. */
+    void test(BloomFilter[] filters, int keyWidth, int from, int size) {
+        long[] hashes = keys.hashes(keyWidth);
+        for (int place = 0; place < size; place++) {
+            scratch[from + place] =
+                    filters[place] == null ? 0 : filters[place].lackingBits(hashes[indexes[from + place]]);
+        }
+    }
+
+    /** Once all have been tested. It is a loop of its own, as the filters' cache misses overlap only while no store's address depends on them. */
+    void keepPassed() {
+        int kept = 0;
+        for (int place = 0; place < count; place++) {
             indexes[kept] = indexes[place];
             blocks[kept] = blocks[place];
             // It is 1 if no bit is lacking. A comparison would be compiled to a branch.
-            kept += Long.numberOfLeadingZeros(lacking[place]) / Long.SIZE;
+            kept += Long.numberOfLeadingZeros(scratch[place]) / Long.SIZE;
         }
-        return kept;
+        count = kept;
     }
 
-    /** Likewise with no filter. */
-    int move(int from, int until, int target) {
-        System.arraycopy(indexes, from, indexes, target, until - from);
-        System.arraycopy(blocks, from, blocks, target, until - from);
-        return target + until - from;
+    /** Keeps those from one place up to another. */
+    void keep(int from, int until) {
+        System.arraycopy(indexes, from, indexes, 0, until - from);
+        count = until - from;
     }
 }

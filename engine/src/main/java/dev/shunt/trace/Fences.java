@@ -112,7 +112,7 @@ final class Fences {
         int until = isAfter(keys, indexes[all - 1])
                 ? Positions.first(from, all - 1, place -> isAfter(keys, indexes[place]))
                 : all;
-        candidates.count = candidates.move(from, until, 0);
+        candidates.keep(from, until);
         locate(candidates, 0, candidates.count, firstPositions);
     }
 

@@ -159,7 +159,7 @@ final class HeapRun extends Run {
                 own = new BloomFilter(KeyHashes.of(shape.order(), shape.keyWidth(), batch), batch.size());
                 filter = own;
             }
-            candidates.count = candidates.filter(own, shape.keyWidth(), 0, candidates.count, 0);
+            candidates.filter(own, shape.keyWidth());
         }
         searchCost += candidates.count;
         Arrays.fill(candidates.blocks, 0, candidates.count, 0);

@@ -23,8 +23,8 @@ public abstract class PackedRun extends Run {
 
     private static final int MOST_BYTES_AHEAD = 4 << 20;
 
-    /** Those that the cache has declined cannot be collected meanwhile. */
-    private static final int MOST_PAGES_HELD = 64;
+    /** Pages or filters that the cache has declined cannot be collected meanwhile. */
+    private static final int MOST_PAGES_HELD = 32;
 
     private final RunSummary summary;
 
@@ -238,13 +238,15 @@ public abstract class PackedRun extends Run {
     void narrow(RowOrder order, Candidates candidates) {
         RunIndex index = index();
         boolean single = index.segments.length == 1;
-        if (single) {
-            candidates.count = filter(index.segments[0], candidates, 0, candidates.count, 0);
+        boolean filters = candidates.keys.width() >= index.keyWidth;
+        BloomFilter only = single && filters ? index.segments[0].filter(this) : null;
+        if (only != null) {
+            candidates.filter(only, index.keyWidth);
         }
         if (candidates.count > 0) {
             index.fences.narrow(candidates, firstPositions(order));
         }
-        if (!single) {
+        if (!single && filters) {
             filterBySegment(index, candidates);
         }
         for (int from = 0; from < candidates.count; from += MOST_PAGES_HELD) {
@@ -253,15 +255,18 @@ public abstract class PackedRun extends Run {
     }
 
     private void filterBySegment(RunIndex index, Candidates candidates) {
-        int kept = 0;
-        for (int from = 0, until = 0; from < candidates.count; from = until) {
-            int number = candidates.blocks[from];
-            while (until < candidates.count && candidates.blocks[until] == number) {
-                until++;
+        int[] segments = candidates.blocks;
+        var filters = new BloomFilter[Math.min(candidates.count, MOST_PAGES_HELD)];
+        for (int from = 0; from < candidates.count; from += filters.length) {
+            int count = Math.min(filters.length, candidates.count - from);
+            for (int place = 0; place < count; place++) {
+                filters[place] = place > 0 && segments[from + place] == segments[from + place - 1]
+                        ? filters[place - 1]
+                        : index.segments[segments[from + place]].filter(this);
             }
-            kept = filter(index.segments[number], candidates, from, until, kept);
+            candidates.test(filters, index.keyWidth, from, count);
         }
-        candidates.count = kept;
+        candidates.keepPassed();
     }
 
     /** Turns the segments of so many candidates, from one on, into their blocks. */
@@ -287,13 +292,6 @@ public abstract class PackedRun extends Run {
         for (int place = 0; place < count; place++) {
             blocks[from + place] += pages[place].firstBlock;
         }
-    }
-
-    private int filter(RunSegment segment, Candidates candidates, int from, int until, int target) {
-        BloomFilter filter = candidates.keys.width() < index().keyWidth ? null : segment.filter(this);
-        return filter == null
-                ? candidates.move(from, until, target)
-                : candidates.filter(filter, index().keyWidth, from, until, target);
     }
 
     @Override
