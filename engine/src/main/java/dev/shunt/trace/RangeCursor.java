@@ -11,6 +11,7 @@ import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
+import java.util.Comparator;
 import java.util.List;
 
 /**
@@ -41,6 +42,9 @@ final class RangeCursor implements BatchCursor {
 
     /** One for each run, from the first step on. */
     private RunScan[] scans;
+
+    /** A small run would take rows from far beyond where the step ends. */
+    private RunScan[] largestFirst;
 
     private ValueBounds bounds = ValueBounds.NONE;
 
@@ -128,19 +132,18 @@ final class RangeCursor implements BatchCursor {
         if (scans == null) {
             scans = new RunScan[trace.runs().size()];
             Arrays.setAll(scans, place -> new RunScan(place, trace.runs().get(place), order, end, buffer));
+            largestFirst = scans.clone();
+            Arrays.sort(largestFirst, Comparator.comparingLong(scan -> -scan.run.rows()));
         }
         EncodedKeys bound = end;
-        int beyondBound = 0;
-        for (int place = 0; place < scans.length; place++) {
-            long rows = trace.runs().get(place).rows();
+        for (RunScan scan : largestFirst) {
+            long rows = scan.run.rows();
             // Shares leave some slack, so that the sum seldom has to be cut in two.
             long share = rows == stored ? stepRows : Math.max(leastShare, 15L * stepRows * rows / stored / 16);
-            EncodedKeys stop = scans[place].take((int) share, start, bound, scratch);
-            bound = stop == null ? bound : stop;
-            beyondBound = stop == null ? beyondBound : place;
+            bound = scan.take((int) share, start, bound, scratch);
         }
-        for (int place = 0; place < scans.length; place++) {
-            scans[place].give(place < beyondBound ? bound : null, scratch, pieces);
+        for (RunScan scan : scans) {
+            scan.give(bound, scratch, pieces);
         }
         start = bound == null || bound.equals(end) ? null : bound;
         return pieces;

@@ -6,6 +6,7 @@ import dev.shunt.value.ByteWriter;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 
 /** Where a {@link RangeCursor} stands in one run. Each step first takes rows from all runs, and then gives those before the least of their stops. */
@@ -21,7 +22,7 @@ final class RunScan {
     private static final int MOST_KEPT_BYTES = 1 << 10;
 
     private final int place;
-    private final Run run;
+    final Run run;
     private final RowOrder order;
     private final EncodedKeys end;
     private final BlockBuffer buffer;
@@ -30,6 +31,7 @@ final class RunScan {
     private final List<FoundRows.Piece> taken = new ArrayList<>(2);
 
     private int firstTaken;
+    private EncodedKeys takenBefore;
 
     /** Its next row, which may be one past a block's last. The block is -1 until the first step has searched for it. */
     private int block = -1;
@@ -52,11 +54,15 @@ final class RunScan {
         this.buffer = buffer;
     }
 
-    /** Takes up to so many rows from a start up to a bound, which is null if there is none. If it has more there, returns the position of the next. */
+    /** Takes up to so many rows from a start up to a bound, which is null if there is none. Returns that, or if it has more there, the position of the next. */
     EncodedKeys take(int most, EncodedKeys start, EncodedKeys bound, ByteWriter scratch) {
-        if (!mayHaveRows(start, bound)) {
-            return null;
-        }
+        EncodedKeys stop = mayHaveRows(start, bound) ? takeBefore(bound, most, start, scratch) : null;
+        takenBefore = stop == null ? bound : stop;
+        return takenBefore;
+    }
+
+    /** Null if it has taken all. */
+    private EncodedKeys takeBefore(EncodedKeys bound, int most, EncodedKeys start, ByteWriter scratch) {
         boolean isFirst = block < 0;
         if (isFirst) {
             firstBlock = run.blockOf(order, start);
@@ -131,9 +137,9 @@ final class RunScan {
         }
     }
 
-    /** @param bound if it is not null, the rows from there on are left for the next step */
+    /** @param bound the least that any run has returned. The rows from there on are left for the next step */
     void give(EncodedKeys bound, ByteWriter scratch, List<FoundRows.Piece> pieces) {
-        while (bound != null && !taken.isEmpty()) {
+        while (!Objects.equals(bound, takenBefore) && !taken.isEmpty()) {
             FoundRows.Piece piece = taken.getLast();
             int until = piece.block().ceiling(order, piece.from(), piece.until(), bound, scratch);
             if (until == piece.until()) {
