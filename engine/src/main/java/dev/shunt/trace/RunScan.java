@@ -155,5 +155,6 @@ final class RunScan {
         }
         pieces.addAll(taken);
         taken.clear();
+        takenBefore = null;
     }
 }

@@ -13,8 +13,8 @@ import java.util.function.ToIntFunction;
  * and one more of 1 makes all six into one.
  */
 final class MergePolicy {
-    /** A merge holds a block of each run. */
-    private static final int MOST_RUNS = 16;
+    /** A merge holds a few blocks of each run. It takes all that a backfill leaves, or they would end as two runs for the same writes. */
+    private static final int MOST_RUNS = 32;
 
     private static final int READS_PER_MERGED_ROW = 4;
 
@@ -81,7 +81,7 @@ final class MergePolicy {
         for (Run run : runs) {
             balance += run.searchCost() + run.wastedReads() - run.rows();
         }
-        return balance >= 0 || runs.size() >= Math.min(MOST_RUNS, mergedRuns * mergedRuns);
+        return balance >= 0 || runs.size() >= Math.min(MOST_RUNS / 2, mergedRuns * mergedRuns);
     }
 
     /**

@@ -34,6 +34,17 @@ class MergePolicyTest {
     }
 
     @Test
+    void theRunsThatABackfillLeavesBecomeOneInOneMerge() {
+        Trace trace = Trace.empty(SHAPE);
+        for (int run = 0; run < 24; run++) {
+            trace = trace.insert(numbered(100 * run, 100 * run + 100, 1), work);
+        }
+
+        assertThat(settled(trace).runs()).hasSize(1);
+        assertThat(work.rowsWritten()).isEqualTo(2 * 2400);
+    }
+
+    @Test
     void aFewRetractedRowsAreMergedAwayOnceReadersKeepPassingThem() {
         Trace queue = Trace.empty(SHAPE).insert(numbered(0, 5000, 1), work).insert(numbered(0, 200, -1), work);
         assertThat(settled(queue).runs()).hasSize(2);
