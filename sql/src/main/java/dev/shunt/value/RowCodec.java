@@ -3,6 +3,7 @@ package dev.shunt.value;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
 import java.util.Objects;
 
 /**
@@ -86,11 +87,7 @@ public final class RowCodec {
             out.writeByte(DOUBLE);
             out.writeLong(Double.doubleToLongBits(real));
         } else if (value instanceof Datum datum) {
-            var bytes = new ByteWriter();
-            datum.write(bytes);
-            out.writeByte(DATUM + datum.codec().number());
-            out.writeVarLong(bytes.size());
-            out.writeBytes(bytes.array(), 0, bytes.size());
+            writeDatum(out, datum);
         } else {
             var interval = (Interval) value;
             out.writeByte(INTERVAL);
@@ -98,6 +95,29 @@ public final class RowCodec {
             out.writeSignedVarLong(interval.days());
             out.writeSignedVarLong(interval.micros());
         }
+    }
+
+    /** Its length comes first, and most often takes one byte. So it is written in place, and moved if that was wrong. */
+    private static void writeDatum(ByteWriter out, Datum datum) {
+        out.writeByte(DATUM + datum.codec().number());
+        out.skip(1);
+        int start = out.size();
+        datum.write(out);
+        int length = out.size() - start;
+        if (length <= Byte.MAX_VALUE) {
+            out.array()[start - 1] = (byte) length;
+            return;
+        }
+        byte[] written = Arrays.copyOfRange(out.array(), start, start + length);
+        out.truncate(start - 1);
+        out.writeVarLong(length);
+        out.writeBytes(written);
+    }
+
+    private static Datum readDatum(DatumCodec codec, ByteReader in) {
+        int length = in.readVarInt();
+        in.skip(length);
+        return codec.read(new ByteReader(in.array(), in.position() - length, length));
     }
 
     /** Writes what {@link #write(ByteWriter, Object)} would for the value that a long stands for. */
@@ -170,7 +190,7 @@ public final class RowCodec {
                 new Interval((int) in.readSignedVarLong(), (int) in.readSignedVarLong(), in.readSignedVarLong());
             case TEXT -> in.readUtf8(in.readVarInt());
             case NUMERIC -> new BigDecimal(new BigInteger(in.readBytes(in.readVarInt())), (int) in.readSignedVarLong());
-            default -> DatumCodec.numbered(tag - DATUM).read(new ByteReader(in.readBytes(in.readVarInt())));
+            default -> readDatum(DatumCodec.numbered(tag - DATUM), in);
         };
     }
 

@@ -3,6 +3,7 @@ package dev.shunt.value.vector;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.Uuid;
 import dev.shunt.value.Values;
 import java.util.Arrays;
 
@@ -43,6 +44,9 @@ public final class KeyOrder {
             return text.equals(otherText) ? 0 : Values.compare(text, otherText);
         }
 
+        if (left instanceof Uuid uuid && other instanceof Uuid otherUuid) {
+            return uuid.compareWith(otherUuid);
+        }
         var both = new ByteWriter(32);
         KeyCodec.write(both, left);
         int middle = both.size();
