@@ -127,6 +127,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Run files in place of RocksDB: checkpoints, merges and repair](run-files-and-replicas.md)
 - [How a run is stored, searched and read](run-format.md)
 - [Stripes of columns, and skipping by least and greatest values](stripes.md)
+- [What merges, scans and seeks cost](merges-and-seeks.md)
 - [Rankings and windows compute their results when they are read](windows-on-traces.md)
 - [Windows that read each other share one store](window-stacks.md)
 - [A second pass over the cost of a row](cost-of-a-row.md)

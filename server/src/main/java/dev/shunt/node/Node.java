@@ -42,7 +42,7 @@ import dev.shunt.trace.RunFormat;
 import dev.shunt.transport.Founding;
 import dev.shunt.transport.NettyTransport;
 import dev.shunt.work.Credits;
-import dev.shunt.work.SpareCores;
+import dev.shunt.work.MergePacing;
 import dev.shunt.work.WorkContext;
 import dev.shunt.worker.EngineWarmUp;
 import dev.shunt.worker.TaskTimes;
@@ -121,7 +121,7 @@ public final class Node {
         Trail trail = FileTrail.open(folder.path());
         WorkContext work = WorkContext.ofNode(memory.poolBytes(), Sizes.STANDARD, MemoryBudget::poolBytesBeforeSpills);
         var builds = new BuildResources(
-                        SpareCores.OF_NODE.ofBackfills(
+                        MergePacing.OF_NODE.ofBackfills(
                                 Executors.newFixedThreadPool(cores, Urgency.ELASTIC.daemons("build-"))),
                         cores,
                         memory.buildBytes())

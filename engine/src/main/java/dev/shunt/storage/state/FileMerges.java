@@ -5,7 +5,7 @@ import dev.shunt.trace.Run;
 import dev.shunt.trace.Space;
 import dev.shunt.trace.WidenedRun;
 import dev.shunt.trace.files.FileRun;
-import dev.shunt.work.SpareCores;
+import dev.shunt.work.MergePacing;
 import dev.shunt.work.WorkMonitor;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -103,7 +103,7 @@ final class FileMerges {
                             files,
                             resources,
                             lane.executor,
-                            lane.equals(large) ? SpareCores.OF_NODE.newMonitor() : WorkMonitor.NONE);
+                            lane.equals(large) ? MergePacing.OF_NODE.newMonitor() : WorkMonitor.NONE);
                 }
             }
         }

@@ -7,31 +7,28 @@ import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Holds large merges back while backfills use all of a node's cores. Someone waits for a backfill, and its scans read a snapshot, which no
- * merge speeds up. A merge still gets {@link Credits#LEAST_SHARE} of its time, or runs would pile up during a long migration. Safe from any thread.
- * See journal/merges-and-seeks.md.
+ * Holds large merges back while a node computes a backfill. Someone waits for that, and its scans read a snapshot, which no merge speeds up.
+ * An idle core does not make a merge free, as both followers must receive and write its file. A merge still gets {@link Credits#LEAST_SHARE} of its
+ * time, or runs would pile up during a long migration. Safe from any thread. See journal/merges-and-seeks.md.
  */
-public final class SpareCores {
-    public static final SpareCores OF_NODE =
-            new SpareCores(Runtime.getRuntime().availableProcessors(), System::nanoTime, LockSupport::parkNanos);
+public final class MergePacing {
+    public static final MergePacing OF_NODE = new MergePacing(System::nanoTime, LockSupport::parkNanos);
 
     private static final long TURN_NANOS = 5_000_000;
 
     /** Time that a merge has spent in any other wait counts as work too, so a pause needs a bound. */
     private static final long LONGEST_PAUSE_NANOS = 20 * TURN_NANOS;
 
-    private final int cores;
     private final LongSupplier clock;
     private final LongConsumer sleep;
     private final AtomicInteger backfillTasks = new AtomicInteger();
 
-    SpareCores(int cores, LongSupplier clock, LongConsumer sleep) {
-        this.cores = cores;
+    MergePacing(LongSupplier clock, LongConsumer sleep) {
         this.clock = clock;
         this.sleep = sleep;
     }
 
-    /** Counts each task as taking a core, from when it is submitted until it ends. */
+    /** Counts each task from when it is submitted until it ends. */
     public Executor ofBackfills(Executor threads) {
         return task -> {
             backfillTasks.incrementAndGet();
@@ -56,7 +53,7 @@ public final class SpareCores {
                 if (now - workingSince >= TURN_NANOS) {
                     long pause = Math.min(
                             LONGEST_PAUSE_NANOS, (long) ((now - workingSince) * (1 / Credits.LEAST_SHARE - 1)));
-                    for (; pause > 0 && backfillTasks.get() >= cores; pause -= TURN_NANOS) {
+                    for (; pause > 0 && backfillTasks.get() > 0; pause -= TURN_NANOS) {
                         sleep.accept(TURN_NANOS);
                     }
                     workingSince = clock.getAsLong();

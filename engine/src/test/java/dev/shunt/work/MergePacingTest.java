@@ -7,18 +7,17 @@ import java.util.Queue;
 import java.util.concurrent.Executor;
 import org.junit.jupiter.api.Test;
 
-class SpareCoresTest {
+class MergePacingTest {
     private static final long MILLISECOND = 1_000_000;
 
     private long now;
-    private final SpareCores cores = new SpareCores(2, () -> now, nanos -> now += nanos);
+    private final MergePacing pacing = new MergePacing(() -> now, nanos -> now += nanos);
     private final Queue<Runnable> running = new ArrayDeque<>();
-    private final Executor backfills = cores.ofBackfills(running::add);
-    private final WorkMonitor merge = cores.newMonitor();
+    private final Executor backfills = pacing.ofBackfills(running::add);
+    private final WorkMonitor merge = pacing.newMonitor();
 
     @Test
-    void aMergeGetsAnEighthOfItsTimeWhileBackfillsTakeAllCoresAndAllOfItOnceOneIsFree() {
-        backfills.execute(() -> {});
+    void aMergeGetsAnEighthOfItsTimeDuringABackfillAndAllOfItAfterwards() {
         backfills.execute(() -> {});
         assertThat(millisecondsFor(100)).isEqualTo(800);
 
