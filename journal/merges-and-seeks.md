@@ -27,6 +27,19 @@ The one attempt on a quiet machine ran into its time limit, and gave no figures.
 These were not timed by themselves, as each is under the noise: texts are joined to their prefix in one copy, hashed without a string, and get no dictionary in blocks where
 it saves under an eighth; JSONB and UUID values need no second buffer; and a run's common values may be as long as a user agent.
 
+**Whole backfills gained nothing that shows.** These are processor seconds of the engine alone, with three shards, before and after all of this and the [stripes](stripes.md).
+Both ran at once on the same three cores, one time, and with batches of 1,024 rows.
+
+| | `parcels`, 4M rows | `mobile-usage`, 1.5M | A graph of clicks with wide texts, 0.7M |
+|---|--:|--:|--:|
+| First build | 20.2; 18.5 | 16.9; 16.6 | 10.5; 10.6 |
+| All changes | 12.3; 12.6 | 15.8; 15.8 | 25.8; 24.6 |
+| Of both, the scans' `RangeCursor` | 4.2; 4.7 | 5.0; 4.3 | 6.5; 6.0 |
+| Steady ingest, µs a row | 51; 52 | 45; 50 | 44; 43 |
+| Its lookups, s | 1.6; 1.6 | 0.5; 0.5 | 0.6; 0.7 |
+
+The cases that gained need large runs under many small ones, as forty machines have, and these sizes do not.
+
 Two changes are to the policy, and were reasoned:
 - **A merge takes 32 runs, and not 16.** A backfill leaves up to 24, which became two runs for the same writes. All later scans then had to sort them.
 - **Large merges get an eighth of their time while the node computes a backfill** (`MergePacing`). They write the same bytes, but between migrations and while a node waits for others.
