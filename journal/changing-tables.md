@@ -44,3 +44,16 @@ A table that must be read again still holds up the others. Its old rows are wron
 ## Tests
 `TableChangesTest` runs each kind against PostgreSQL, with batches of 1 to 8 rows, failovers and missed epochs. `RandomFaultsTest` copies two tables and narrows a third through storms, with
 writes that do not fit. It found that a queued change took a copy for a loss of data.
+With the ledger's test weakened to the published point, 1 of its 75 seeds fails, and with none 7 do. `RandomEditsTest` narrows and copies the tables of random graphs.
+The probe `tables` made 84 changes through eight kills and pauses of real nodes, with no breach.
+
+## Figures, and what stands in the way
+[The manual](../docs/tables.md#what-it-takes) has the times. At 10M rows on three cores, a test in place took 3.2 s, of which 1.4 s were its scan, and a copy with its views 15.3 s, of which 14.2 s were backfills.
+So not copying gains about five times. The cut-over is not what one waits for: no write waited over 0.5 s.
+
+The limit for a new key is one scan, one shuffle and one sorted write of the table. A split is just that, for two narrow columns, and took 3.7 s. Two things keep a new key at four times that:
+
+- The views below are computed again, though their rows stay the same: at 1M rows they were two thirds of the rows read. Their identity names the table's store, so the planner cannot see that it could keep them.
+- The rows are written twice, as sorted runs of the multiset and then as the table's trace. Not measured by itself.
+
+Under full cores the estimate was two to six times the outcome for copies, and under half of it for `SET NOT NULL`.
