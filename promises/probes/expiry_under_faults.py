@@ -16,7 +16,7 @@ import time
 from datetime import datetime, timezone
 
 sys.dont_write_bytecode = True
-from small_case import Harness, apply, background, now, psycopg2, say
+from small_case import Harness, apply, background, node_faults, now, psycopg2, say
 
 from checker.cluster import wait_until
 
@@ -98,19 +98,6 @@ def set_clocks(offset):
     say(f"all clocks are at {offset}")
 
 
-def crash(*nodes):
-    cluster.kill(*nodes)
-    time.sleep(dice.uniform(1, 4))
-    for node in nodes:
-        cluster.start(node)
-
-
-def pause(node):
-    cluster.freeze(node)
-    time.sleep(dice.uniform(6, 10))
-    cluster.thaw(node)
-
-
 with Harness(sys.argv[1]) as harness:
     dice, numbers, running = random.Random(SEED), iter(range(1 << 30)), True
     begun, acknowledged, refusals, reads, editions, breaches = {}, set(), [], [], [], []
@@ -130,7 +117,7 @@ exec "{plain}" "$@"
     clients = [background(keep_at, node, step) for node in cluster.members for step in (write, read)] + [background(change)]
     time.sleep(PERIOD)
 
-    faults = [lambda: crash(cluster.coordinator()), lambda: pause(cluster.coordinator()), lambda: crash(cluster.follower()), lambda: crash(*cluster.members)]
+    faults = node_faults(cluster, dice)
     for offset in "+0", "+1d":
         set_clocks(offset)
         time.sleep(12)

@@ -12,7 +12,7 @@ import psycopg2
 from checker.cluster import background, now, say
 from checker.harness import Harness
 
-__all__ = ["BEATS", "Harness", "Rows", "Watch", "apply", "background", "copy", "costly_views", "now", "psycopg2", "say", "start_large_copy"]
+__all__ = ["BEATS", "Harness", "Rows", "Watch", "apply", "background", "copy", "costly_views", "node_faults", "now", "psycopg2", "say", "start_large_copy"]
 
 BEATS = """
 CREATE TABLE beats (id INT PRIMARY KEY, n INT NOT NULL);
@@ -33,6 +33,22 @@ def apply(cluster, sql, *flags, timeout=300):
     with open(os.path.join(folder, "graph.sql"), "w") as file:
         file.write(sql)
     return cluster.run("apply", folder, "--yes", *flags, timeout=timeout)
+
+
+def node_faults(cluster, dice):
+    """Each ends by itself: a crash of the coordinator, of a follower or of all, and a pause of the coordinator."""
+    def crash(*nodes):
+        cluster.kill(*nodes)
+        time.sleep(dice.uniform(1, 4))
+        for node in nodes:
+            cluster.start(node)
+
+    def pause(node):
+        cluster.freeze(node)
+        time.sleep(dice.uniform(6, 10))
+        cluster.thaw(node)
+
+    return [lambda: crash(cluster.coordinator()), lambda: pause(cluster.coordinator()), lambda: crash(cluster.follower()), lambda: crash(*cluster.members)]
 
 
 class Rows(io.StringIO):

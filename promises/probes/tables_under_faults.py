@@ -14,7 +14,7 @@ import time
 from collections import Counter
 
 sys.dont_write_bytecode = True
-from small_case import Harness, apply, background, psycopg2, say
+from small_case import Harness, apply, background, node_faults, psycopg2, say
 
 KEPT, STILL, MILLION = 50, 30_000, 1_000_000
 SEED = int(os.environ.get("FAULTS_SEED", 1))
@@ -98,19 +98,6 @@ def change():
         outcomes["rolled back" if code else kind] += 1
 
 
-def crash(*nodes):
-    cluster.kill(*nodes)
-    time.sleep(dice.uniform(1, 4))
-    for node in nodes:
-        cluster.start(node)
-
-
-def pause(node):
-    cluster.freeze(node)
-    time.sleep(dice.uniform(6, 10))
-    cluster.thaw(node)
-
-
 with Harness(sys.argv[1]) as harness:
     dice, running = random.Random(SEED), True
     acknowledged, outcomes, breaches = Counter(), Counter(), []
@@ -121,7 +108,7 @@ with Harness(sys.argv[1]) as harness:
     changer = background(change)
     clients = [background(keep_at, node, step) for node in cluster.members for step in (write, read)] + [background(keep_at, 0, spoil)]
 
-    faults = 2 * [lambda: crash(cluster.coordinator()), lambda: pause(cluster.coordinator()), lambda: crash(cluster.follower()), lambda: crash(*cluster.members)]
+    faults = 2 * node_faults(cluster, dice)
     dice.shuffle(faults)
     for fault in faults:
         time.sleep(dice.uniform(8, 16))
