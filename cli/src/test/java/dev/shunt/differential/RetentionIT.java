@@ -42,7 +42,9 @@ class RetentionIT {
             assertThat(cluster.shunt("plan", fiveDays, "--allow-data-loss")
                             .out()
                             .replaceAll("\\s+", " "))
-                    .contains("WHERE at < now() - INTERVAL '5 days', and so will all_time, kinds");
+                    .contains(
+                            "WHERE at < now() - INTERVAL '5 days', and so will all_time, kinds",
+                            "result: may have other rows");
             cluster.apply(keeping("5 days"), "--allow-data-loss");
             awaitValue(shunt, "SELECT count(*) FROM events", "15001");
             assertThat(Postgres.query(shunt, "SELECT events, (SELECT max(last) FROM gone) FROM all_time"))

@@ -14,6 +14,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.explain.Classifier;
 import dev.shunt.planner.normalize.GraphNormalizer;
+import dev.shunt.planner.tables.PeriodChanges;
 import dev.shunt.sql.GraphReader;
 import java.util.Collection;
 import java.util.HashSet;
@@ -100,7 +101,7 @@ public final class GraphComparison {
 
     private Effect compare(Entry old, Entry now, List<String> diff) {
         Lineage.Relation lineage = now.lineage();
-        boolean otherRows = !old.rows().equals(now.rows());
+        boolean otherRows = !old.rows().equals(now.rows()) || losesRowsByAge(lineage.name());
         List<String> changed = now.columns().keySet().stream()
                 .filter(column -> !otherRows
                         && old.columns().containsKey(column)
@@ -120,6 +121,12 @@ public final class GraphComparison {
                 .distinct()
                 .toList();
         return new Effect(lineage.name(), diff, otherRows, columns, through, throughRowsOf);
+    }
+
+    private boolean losesRowsByAge(String name) {
+        return Optional.ofNullable(next.tables().get(name))
+                .flatMap(table -> live.counterpartOf(table).flatMap(old -> PeriodChanges.lossBetween(old, table)))
+                .isPresent();
     }
 
     private boolean differs(Origin origin) {
