@@ -139,6 +139,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Estimates against outcomes](estimates-against-outcomes.md)
 - [Upkeep is priced against what it replaces (Q1, ST1)](upkeep-against-what-it-replaces.md)
 - [Fewer passes in a migration](fewer-passes.md)
+- [Cheaper passes through lookups](cheaper-passes.md)
 - [A patch starts from the rows that differ](patches-from-what-differs.md)
 - [A new column is written beside the runs that lack it](further-columns.md)
 - [Grants](grants.md)

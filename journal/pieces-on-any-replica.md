@@ -69,4 +69,4 @@ With four processes on crowded cores, one of them with a third of the threads, f
 ## What is left
 - Only a shard's two followers can help, and a node has about four partners. Two slow machines in one set share them.
 - The leader still sorts and writes all its shards' rows, and rows that would have stayed on their shard now cross the network.
-- A pass that cannot be cut, such as the few changes of a source with lookups, stays with its leader.
+- A pass that [cannot be cut](cheaper-passes.md#differences-in-pieces) stays with its leader.
