@@ -4,10 +4,10 @@
 On [forty machines](where-the-time-goes.md) the 12 changes of `parcels` took about 10,000 core-seconds of backfill, and the target needs half of that. Six passes take all parcels through up to twelve lookups.
 And in change 05 all machines waited 16 s for one, whose differences through lookups were one piece on each shard.
 
-**The aim of a half was missed.** The steps here save 12 to 17% on one machine, and with the faster scans of runs about 30% on forty.
+**The aim of a half was missed.** The steps here save 12 to 17% on one machine, and with the faster scans of runs up to 30% on forty.
 
 ## The limit
-Change 06's pass, counted for one parcel. The prices are those of small loops on one busy EPYC core.
+Change 06's pass, estimated for one parcel from its plan. The prices are those of small loops on one busy EPYC core.
 
 | | Count | ns each | ns |
 |---|--:|--:|--:|
@@ -39,7 +39,7 @@ A parcel allocated 6 KB in that change, and now 5. So the profile is flat: after
 Probably a build that lagged ran change 11 alone, and so took 15 to 17 s. That was not shown.
 
 On forty machines, where a shard's copies have 2.25M rows, the changes went from 9,650 core-seconds to 5,160. That run had steps 1 to 4, the new format of runs, and other machines, which were quicker.
-Sorts, which none of those steps touched, rose from 13.0% of a profile to 18.7%. By that about 30% was saved by code.
+Sorts, which none of those steps touched, rose from 13.0% of a profile to 18.7%. By that at most 30% was saved by code, as they also write the new format.
 
 ### Long batches
 Epochs and reads keep batches of 1,024 rows, as their latency and their first rows count. So does a scan whose columns and formulas would otherwise take a quarter of a node's limit. Whatever chooses between probes and a scan still goes by 1,024:
