@@ -17,10 +17,13 @@ final class HeavyWrites implements Observer {
 
     private final SimulatedCluster cluster;
     private final World world;
+    private final boolean inSeries;
     private int overwhelmedSpace = NONE;
     private boolean over;
 
-    HeavyWrites(SimulatedCluster cluster) {
+    /** @param inSeries whether they come often, and mostly go on while their stores catch up */
+    HeavyWrites(SimulatedCluster cluster, boolean inSeries) {
+        this.inSeries = inSeries;
         this.cluster = cluster;
         world = cluster.world;
         cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
@@ -57,7 +60,23 @@ final class HeavyWrites implements Observer {
         if (commit.verdict().applied() && commit.entry().step() instanceof Step.SetAsideStores) {
             world.count("set aside");
             // If it stays, even the replay up to the freeze may fail.
-            overwhelmedSpace = world.chance(0.9) ? NONE : overwhelmedSpace;
+            overwhelmedSpace = world.chance(inSeries ? 0.2 : 0.9) ? NONE : overwhelmedSpace;
+        } else if (commit.entry().step() instanceof Step.Publish step) {
+            countStates(step.publication().setAside());
+        }
+    }
+
+    private void countStates(List<SetAside> groups) {
+        for (SetAside group : groups) {
+            group.round().ifPresent(round -> {
+                world.count(
+                        round.until().isPresent()
+                                ? "behind: a round with an end"
+                                : "behind: a round that aims at the log");
+                if (round.stores().size() < group.stores().size()) {
+                    world.count("behind: above another group");
+                }
+            });
         }
     }
 
@@ -69,6 +88,6 @@ final class HeavyWrites implements Observer {
                 .filter(Store.Derived.class::isInstance)
                 .toList();
         overwhelmedSpace = derived.isEmpty() ? NONE : world.pick(derived).id().number();
-        world.after(world.upTo(LONGEST_GAP), this::chooseStore);
+        world.after(world.upTo(LONGEST_GAP.dividedBy(inSeries ? 8 : 1)), this::chooseStore);
     }
 }

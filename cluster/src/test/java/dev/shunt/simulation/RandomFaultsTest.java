@@ -64,6 +64,11 @@ class RandomFaultsTest {
     }
 
     @Test
+    void soAreThoseThatMeetASeriesOfHeavyWrites() {
+        storm(Math.ceilDiv(SEEDS, 10), RandomRun::withSeriesOfHeavyWrites);
+    }
+
+    @Test
     void everyPromiseHoldsWhileHeavyWritesOutpaceMigrations() {
         storm(Math.ceilDiv(SEEDS, 30), RandomRun::withOutpacedMigrations);
     }

@@ -34,6 +34,7 @@ final class RandomRun {
     private final boolean allowRebuild;
     private final boolean holds;
     private boolean slowNodes;
+    private boolean heavyWritesInSeries = Boolean.getBoolean("simulation.series");
     private boolean team;
     private List<Feature> features = Feature.OF_VIEWS;
     private Definition first = Definition.PLAIN;
@@ -150,6 +151,18 @@ final class RandomRun {
         return world;
     }
 
+    /** Rounds end early, groups overlap, and replays fail. Every eighth seed has nodes of the last release. */
+    static World withSeriesOfHeavyWrites(long seed) {
+        var world = new World(seed);
+        Setup drawn = Setup.draw(world);
+        var run = new RandomRun(
+                world, seed % 8 == 7 ? drawn.atFeatureLevel(5) : drawn, seed % 2 == 0, seed % 5 == 0, seed % 3 == 0);
+        run.heavyWritesInSeries = true;
+        run.extraTime = ofSeconds(10);
+        run.runWithHeavyWrites();
+        return world;
+    }
+
     /** All writes, or all loads, are too much for what migrations build, so that those have to catch up. */
     static World withOutpacedMigrations(long seed) {
         var world = new World(seed);
@@ -258,7 +271,7 @@ final class RandomRun {
     }
 
     private void runWithHeavyWrites() {
-        var heavy = new HeavyWrites(cluster);
+        var heavy = new HeavyWrites(cluster, heavyWritesInSeries);
         atEnd = heavy::end;
         run();
         heavy.awaitReturnOfAllViews();
