@@ -27,8 +27,8 @@ in the middle of a large load, or beside a rebuild.
 
 ## A wrong guess: the difference is not always the smaller
 The first form let a round run for as long as it took, unless its rebuild would have been refused. In the promise check's `heavy`, a `DELETE` empties a large self-join. Retracting its pairs took 48 s on crowded cores,
-where a rebuild has next to nothing to do. No sample of the two states was at hand to choose by. So a round that has run for 2 s has `shunt rebuild` of its views estimated, and is given up once it has taken that long (`LongRounds`).
-That costs at most about twice the better choice. Under a series of heavy writes it is never given up for its time, as no rebuild would outlast those.
+where a rebuild has next to nothing to do. No sample of the two states was at hand to choose by. So a round that has run for 2 s has `shunt rebuild` of its views estimated, and is given up once it has taken twice that (`LongRounds`).
+At once that time it lost the other way: for the `INSERT` that fills the join it gave up after 20 s and built for 24, where an earlier run had caught up in 27. Under a series of heavy writes it is never given up for its time, as no rebuild would outlast those.
 
 The same run showed a new coordinator start the round before it had replayed the heavy write, which cost two more aborts. It now lets the log's end pass first.
 
@@ -45,6 +45,33 @@ One node of 1.5 GB on three crowded cores, 1.8M sales, and three updates of a sh
 So where a write changes a third of a view, catching up costs what a rebuild does. The gain is for smaller shares. With 100,000 sales, a catch-up reads 1,030 rows for a shop with 500 of them,
 and 120,069 for one with 20,000 (`FallingBehindTest`). A shop with over 256 sales on a shard is only [marked](lookups.md) in the referrers, so its sales are found by one scan of all.
 
+## Deleting old events below sessions
+A first user's `DELETE` of 132,000 old events took 205 s at `f18330ba`. It was run again with 1.9M events of 100,000 users and the eleven views of that graph which read only events, on three nodes of 1.5 GB that shared three cores.
+
+| | Until all is fresh, s | Processor, s | Others' longest wait; lag, s |
+|---|--:|--:|--:|
+| An epoch overran, and `sessions` was built again (before this change) | 11.6 | 31 | 6.6; 0.3 |
+| It went through in slices, none of which overran (two runs after it) | 32.8, 30.7 | 86, 84 | 0.2; 2.2 |
+
+`shunt.stores` shows where the time went: 28 s in the groups of `sessions`, 9 s in its window, and 5 s in all else. Sessions are numbered from a user's first, so deleting that one gives every later one another key.
+The events' keys are random, so each slice meets the busy users again, and renumbers them again. A rebuild of the view took 2.8 s. What decides between the two rows was not traced; nothing in this change touches the slicing.
+
+## What stands in the way
+- **Large loads still go through epochs in slices.** The rounds give the missing owner for [their backfills](large-loads-as-backfills.md): mark the origins as behind from the load's start, feed the slices only to the tables,
+  and hold back the last slice until `EndRound`. To be solved first: a stamp writes an origin's changelog while its backfill holds a snapshot of that, and a migration that begins in mid-load would read origins that stand still.
+- **Hidden state still [falls behind](catching-up-after-a-heavy-write.md) by the coordinator's order,** with its gaps and pauses. The same rounds would end it at a readable point. But to swap there, a group would have to hold single accumulators
+  of a live store, since other views need the rest fresh, and a reader would see a view go back to an earlier point.
+- A migration that builds on a live store which falls behind still begins again, and that ends the generation.
+- Rebuilds that stop views, their ways back and freed holds are still migrations. They have no rows to catch up from, or another definition.
+
 ## What was run
 - `FallingBehindTest`: a random third of the stores of each golden plan go through three rounds, with failovers between ranges, and are compared with PostgreSQL.
 - `BehindTest`, and the storms of heavy writes in `RandomFaultsTest`, whose audit judges each read at its point.
+- A storm with series of heavy writes, on 80 seeds, every eighth at feature level 5. Rounds ended early in 31, and groups overlapped in 12.
+- The promise check, on 11 cores of a machine with a load of 76 to 115:
+
+| Seed | Scenario | Result |
+|--:|---|---|
+| 6901 | `heavy` | P3 broken: 76 s with no rebuild under way. See the wrong guess above. The check now also counts a view that is `behind` as being mended; its 75 s for the view's return stay |
+| 6901 | `mixture` | Right answers. P3, P10 and P25 broken by lags of up to 12.6 s beside large transactions, during pauses and a kill. No epoch was aborted in the two pauses. Not traced, nor run on the commit before |
+| 6902 | `heavy`, `large`, `large_faults` | Held. Worst lag 3.2 s |

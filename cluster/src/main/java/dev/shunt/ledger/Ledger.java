@@ -622,6 +622,10 @@ public final class Ledger implements LogApplier {
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
             case Step.SetAsideStores step -> setAside(step);
             case Step.EndRound step -> end(step);
+            case Step.GiveUpRound(int round) -> {
+                setAside = setAside.withoutRowsOf(behind -> behind.round().number() == round);
+                yield Verdict.APPLIED;
+            }
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
         };
     }

@@ -190,6 +190,10 @@ public record SetAsides(List<SetAside> all) {
                 .anyMatch(group -> group.stores().contains(store) && !group.isBehind());
     }
 
+    public List<SetAside.Round> rounds() {
+        return Behind.among(all).map(Behind::round).toList();
+    }
+
     public boolean isBehind(StoreId store) {
         return Behind.among(all).anyMatch(group -> group.round().stores().contains(store));
     }
@@ -279,7 +283,7 @@ public record SetAsides(List<SetAside> all) {
     }
 
     /** These are to be built again, and so are all that cannot catch up without some store that is. */
-    private SetAsides withoutRowsOf(Predicate<Behind> givesUp) {
+    SetAsides withoutRowsOf(Predicate<Behind> givesUp) {
         return Behind.among(all)
                 .filter(behind -> givesUp.test(behind) || dependsOnLostRows(behind))
                 .findFirst()

@@ -250,6 +250,10 @@ public sealed interface Step {
     @Since(SetAside.Round.LEVEL)
     record EndRound(int round) implements Step {}
 
+    /** Its stores stop catching up, and wait to be built again. Their views go on answering where they stand. */
+    @Since(SetAside.Round.LEVEL)
+    record GiveUpRound(int round) implements Step {}
+
     /** Notes orders of a deposed coordinator that workers refused. */
     record CountRefusals(int count) implements Step {}
 }

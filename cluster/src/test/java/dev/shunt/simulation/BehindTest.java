@@ -136,7 +136,9 @@ class BehindTest implements Observer {
                 .matches(group -> group.behind().isPresent());
         world.runFor(ofSeconds(10));
 
-        assertThat(steps).anyMatch(Step.BeginMigration.class::isInstance);
+        assertThat(steps)
+                .anyMatch(Step.BeginMigration.class::isInstance)
+                .noneMatch(Step.StartGeneration.class::isInstance);
         assertThat(read().rows()).containsKey("by_customer");
         awaitFreshViews();
     }

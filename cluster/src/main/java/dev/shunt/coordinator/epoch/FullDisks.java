@@ -120,19 +120,14 @@ final class FullDisks {
 
     /** No estimate has said that a catch-up fits. Its views are built again instead, which is judged first. */
     private void giveUpCatchingUp() {
-        List<StoreId> behind = term.ledger().setAside().all().stream()
-                .flatMap(group -> group.round().stream())
-                .flatMap(round -> round.stores().stream())
-                .toList();
-        if (!behind.isEmpty() && !givingUp) {
-            givingUp = true;
-            var step = new Step.SetAsideStores(
-                    behind,
-                    SetAside.Cause.HEAVY_WRITE,
-                    "a disk is too full for it to catch up",
-                    term.loop().wallMillis());
-            term.afterwards(term.append(step), () -> givingUp = false);
-        }
+        term.ledger().setAside().rounds().stream()
+                .filter(_ -> !givingUp)
+                .findFirst()
+                .ifPresent(round -> {
+                    LOG.warn("the stores {} stop catching up, as a disk is too full", round.stores());
+                    givingUp = true;
+                    term.afterwards(term.append(new Step.GiveUpRound(round.number())), () -> givingUp = false);
+                });
     }
 
     private boolean keepsFailing(RunningMigration current) {

@@ -19,11 +19,14 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Nothing estimates a round of catching up, as nearly all are short. But a difference can be far more than the whole, as when a write empties a
- * large join. So a round that goes on is given up once it has taken as long as {@code shunt rebuild} of its views should, or at once if that is refused.
+ * large join. So a round that goes on is given up once it has taken twice as long as {@code shunt rebuild} of its views should, or at once if that is refused.
  */
 final class LongRounds {
     private static final Logger LOG = LoggerFactory.getLogger(LongRounds.class);
     private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    /** Retracting every row and inserting it again takes about that. */
+    private static final int TIMES_A_REBUILD = 2;
 
     private final LeaderTerm term;
     private final Admissions admissions;
@@ -46,7 +49,7 @@ final class LongRounds {
     }
 
     private Stream<SetAside.Round> rounds() {
-        return term.ledger().setAside().all().stream().flatMap(group -> group.round().stream());
+        return term.ledger().setAside().rounds().stream();
     }
 
     private void judge(int round) {
@@ -71,7 +74,10 @@ final class LongRounds {
         switch (admission) {
             case Admission.Refused _ -> groupIn(round).ifPresent(this::giveUp);
             case Admission.Admitted admitted -> {
-                long millis = (long) (1000 * admitted.forecast().estimate().seconds()) - PATIENCE.toMillis();
+                long millis = (long) (1000
+                                * TIMES_A_REBUILD
+                                * admitted.forecast().estimate().seconds())
+                        - PATIENCE.toMillis();
                 term.loop()
                         .schedule(
                                 Duration.ofMillis(Math.max(0, millis)),
@@ -91,12 +97,8 @@ final class LongRounds {
     /** Their rebuild is then judged for itself, as it reuses more than {@code shunt rebuild} would. */
     private void giveUp(SetAside group) {
         LOG.warn("the stores {} stop catching up, and are built again", group.stores());
-        var step = new Step.SetAsideStores(
-                group.round().orElseThrow().stores(),
-                group.cause(),
-                group.reason(),
-                term.loop().wallMillis());
-        term.afterwards(term.append(step), () -> {});
+        term.afterwards(
+                term.append(new Step.GiveUpRound(group.round().orElseThrow().number())), () -> {});
     }
 
     private Optional<SetAside> groupIn(int round) {
