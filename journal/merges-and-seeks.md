@@ -43,6 +43,8 @@ The cases that gained need large runs under many small ones, as forty machines h
 Two changes are to the policy, and were reasoned:
 - **A merge takes 32 runs, and not 16.** A backfill leaves up to 24, which became two runs for the same writes. All later scans then had to sort them.
 - **Large merges get an eighth of their time while the node computes a backfill** (`MergePacing`). They write the same bytes, but between migrations and while a node waits for others.
+  They get a third while epochs are late. On forty machines the merges after a backfill had each node write 110-170 MB/s for 5-10 s, and epochs went from 1 to 2.5 s.
+  [Credits](credits.md) do not see that, as the cost falls on other nodes and on the disk. The third is a guess, and has not been run there.
   A lower priority for their threads was rejected: one that is not scheduled would hold up every collection.
 
 ## What was not changed, and why

@@ -117,6 +117,12 @@ public final class Credits {
         }
     }
 
+    /** Whether the running epoch is late, or follows one that was, whichever node is to blame. */
+    boolean areEpochsLate() {
+        Epoch epoch = running;
+        return epoch != null && clock.getAsLong() - epoch.lateAt >= 0;
+    }
+
     /** Returns whether the thread may go on. */
     private synchronized boolean pay(Epoch epoch, long nanos) {
         if (!epoch.equals(running)) {

@@ -11,7 +11,8 @@ class MergePacingTest {
     private static final long MILLISECOND = 1_000_000;
 
     private long now;
-    private final MergePacing pacing = new MergePacing(() -> now, nanos -> now += nanos);
+    private boolean late;
+    private final MergePacing pacing = new MergePacing(() -> late, () -> now, nanos -> now += nanos);
     private final Queue<Runnable> running = new ArrayDeque<>();
     private final Executor backfills = pacing.ofBackfills(running::add);
     private final WorkMonitor merge = pacing.newMonitor();
@@ -23,6 +24,13 @@ class MergePacingTest {
 
         running.remove().run();
         assertThat(millisecondsFor(100)).isEqualTo(100);
+    }
+
+    @Test
+    void itGetsAThirdWhileEpochsAreLate() {
+        late = true;
+
+        assertThat(millisecondsFor(100)).isEqualTo(300);
     }
 
     private long millisecondsFor(int ofWork) {
