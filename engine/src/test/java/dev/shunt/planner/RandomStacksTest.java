@@ -96,7 +96,7 @@ class RandomStacksTest {
     private static final AtomicInteger FORKED_STACKS = new AtomicInteger();
 
     static IntStream seeds() {
-        return IntStream.range(0, SEEDS);
+        return EditedUnderWrites.seeds("shunt.fuzz.stacks", SEEDS);
     }
 
     @AfterAll
