@@ -12,5 +12,8 @@ With no tie-breakers at all, which is unsound, one change of a graph of events f
 
 `ReleasedVersionTest` edits a version that `f18330ba` planned. A `VALUES` list and a branch without a key still leave the union without one.
 
+**Left joins.** One to many rows had no key either, so the first and the last offer before a top-up took a store each. The key of the right side now follows that of the left.
+By `RowCountsTest`, change 05 of `mobile-usage` reads 48,000 rows in place of 91,000 and writes 17,600 in place of 16,100, and the first build writes 3% fewer. It is still a second copy, as its `DISTINCT` gains a column.
+
 **Formulas.** `UNION` groups by all columns, so a formula of the others was one more key. If all branches compute it alike from other keys, it is now lifted above the union, and drops out of the key.
 Lifting it in the union itself was the first idea. But then a column's form would depend on which other columns there are, and adding one would rebuild the readers of another.

@@ -25,6 +25,10 @@ class RandomGroupedJoinsTest {
             SELECT {keys}, {totals} FROM ({facts}) e {join} WHERE {ofFacts} AND {ofBoth} GROUP BY {keys}""";
     private static final String WINDOW = """
             SELECT id, lag(s) OVER (PARTITION BY a ORDER BY ts, id, s) FROM ({facts}) e""";
+    private static final String ENDS = """
+            SELECT first, last, count(*) FROM (SELECT first_value(m.s) OVER (PARTITION BY e.id ORDER BY m.ts, m.id) AS first,
+              first_value(m.n) OVER (PARTITION BY e.id ORDER BY m.ts DESC, m.id DESC) AS last
+              FROM t e LEFT JOIN u m ON m.a = e.a AND m.id % 3 <> e.id % 3 WHERE {ofFacts}) ends GROUP BY 1, 2""";
     private static final Map<String, List<String>> CHOICES = Map.of(
             "facts",
             List.of(
@@ -85,7 +89,7 @@ class RandomGroupedJoinsTest {
     @MethodSource("seeds")
     void staysEqualToPostgres(int seed) throws SQLException {
         var parts = new RandomParts(seed, CHOICES);
-        List<String> views = parts.pick(List.of(List.of(GROUPS), List.of(GROUPS, WINDOW)));
+        List<String> views = parts.pick(List.of(List.of(GROUPS, ENDS), List.of(GROUPS, WINDOW)));
         new EditedUnderWrites(seed, TABLES, 100)
                 .run(
                         () -> {

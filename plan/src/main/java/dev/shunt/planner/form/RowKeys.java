@@ -13,6 +13,7 @@ import java.util.stream.Stream;
 
 /**
  * Finds what tells rows apart, also where they come from a UNION ALL. Its key is a number for the branch, and then that branch's key.
+ * A left join to many rows adds the key of those. That is NULL without a match, but a row that has none has no other either.
  *
  * <p>No query can name such a key, so it serves only to break ties. {@link Atom#key} leaves it out, and no other store's identity depends on it.
  */
@@ -31,10 +32,10 @@ public final class RowKeys {
     }
 
     private Optional<List<Term>> keyOf(Rows rows) {
-        return Dependencies.keyOf(rows).or(() -> throughUnions(rows));
+        return Dependencies.keyOf(rows).or(() -> ofParts(rows));
     }
 
-    private Optional<List<Term>> throughUnions(Rows rows) {
+    private Optional<List<Term>> ofParts(Rows rows) {
         var key = new ArrayList<Term.Leaf>();
         var given = new HashSet<Instance>();
         for (Instance instance : rows.instances()) {
@@ -52,6 +53,15 @@ public final class RowKeys {
                     && !Dependencies.ofRowsOf(rows, given).fixes(instance)) {
                 key.addAll(instance.key().get());
                 given.add(instance);
+            }
+        }
+        for (Instance instance : rows.instances()) {
+            if (instance.atom() instanceof Atom.Attachment join && join.multiplies()) {
+                keyOf(join.right()).ifPresent(own -> {
+                    own.forEach(
+                            term -> key.add(instance.leaf(new Attribute.Passed(Attribute.Passed.Side.RIGHT, term))));
+                    given.add(instance);
+                });
             }
         }
         return key.size() <= Dependencies.LONGEST_KEY
