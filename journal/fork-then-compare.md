@@ -56,6 +56,14 @@ The counts are for 33 edits of 11 kinds in three graphs of 48 views, and of uned
 
 The pairs in one line were not counted apart. All five come from one thing: a formula changes every hash below it, and so which of two equal columns stands for both.
 
+Applied to the real histories, both factors together would leave about 900 of the 9,092. That is an extrapolation from drawn graphs, and no count.
+Of the 300, 192 have other columns than the store that they replace, 69 are the copies and demand of those, 18 are rankings without a key whose tie-breakers changed, 17 are built because no reader would gain by a fork, and 4 found no predecessor.
+
+Two designs remain, and neither was built:
+- **A column that is NULL wherever no reader can tell.** If a new formula `f(a, b)` needs `b`, store `b` only where `f(a, b)` differs from `f(a, NULL)`. A fork gains a column of NULLs for nothing, and is patched
+  by the rows that differ. It needs no key, and would serve about a fifth of the 300.
+- **An outline that formulas do not change,** such as the base columns of a store's keys. It would remove the cause and not the symptoms, but changes the identity of every stored thing.
+
 ## Where forking and building cross
 `ForkBenchmark` moves a share of 400,000 rows to other groups, above more groups and a ranking. It is one run in memory on a busy machine, without replicas, which favours building.
 

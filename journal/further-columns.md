@@ -28,6 +28,7 @@ Only the last was built. The others' figures are counted from the sizes of `rive
 
 **Readers, and edits that change rows too.** A second call in a window changes the identity of all that reads the first, and those readers were built again, as their store was new.
 `WiderStores` lets a reader of the wider store be compared with the live reader of the narrower, so it is kept or patched. Only its corrections read the wider store, which starts empty.
+A store may also keep up to a tenth of columns that nothing reads, if a patch proves that they are fed as before.
 Where a filter changes in the same edit, a fork without the new column is patched, and is the store that gains it.
 
 ## Measured
