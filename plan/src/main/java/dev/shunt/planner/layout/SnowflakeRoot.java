@@ -44,7 +44,8 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
         List<Term> key = ownKey(root, given)
                 .map(even -> first.stream()
                         .map(step -> step.key().stream().map(Binding::given).toList())
-                        .filter(foreign -> blueprint.moves(root, foreign, even))
+                        .filter(foreign ->
+                                Set.copyOf(foreign).size() == foreign.size() && blueprint.moves(root, foreign, even))
                         .findFirst()
                         .orElse(even))
                 .orElse(given);

@@ -18,9 +18,11 @@ import java.util.List;
  * @param key over a scan of the store
  */
 public record ForeignKey(StoreId host, List<Expression> key) {
-    /** The same for a column that has been widened, as that holds the same values. */
+    /** The same for a column that has been widened, as that holds the same values. A key may ask whether its host has a row, which a scan always has. */
     public ForeignKey {
-        key = key.stream().map(ForeignKey::withWidestType).toList();
+        key = key.stream()
+                .map(part -> withWidestType(Port.settle(part, Port.LEFT, true)))
+                .toList();
     }
 
     /** A formula stays as it is, as its value may depend on the types of its arguments. */
