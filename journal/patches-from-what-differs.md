@@ -61,6 +61,5 @@ a copy that replaces its family takes their place.
 - A difference through lookups was one piece on each shard, and [is now cut](cheaper-passes.md#differences-in-pieces).
 - A new column was no further part of an index or a ranking. It [is now](further-columns.md).
 - A sum whose formula gains a term, as in change 08, is computed anew through all 12 lookups. The old sum plus a sum of that term would need about half of them. Not built.
-- A difference through lookups is one piece on each shard.
 - Estimates still price a patch's fill as a scan of all facts. And one store that is built anew beside the forks turns their shared scan into a full one: when the
   [choice of forks](fork-then-compare.md) took a sample's noise for a check's rows, change 05 read 18M. `ForkChoiceTest` now holds that case.
