@@ -43,6 +43,10 @@ The groups behind a `DISTINCT` with a `FILTER` no longer have the rows that it t
   and adding one made an unedited view leave its stack: four stores were built.
 - That a session's text could cut the partitions as it is. Making it again for each call took 13% of the time of an append.
 
+**Tests.** 1,000 new seeds ran against PostgreSQL, through edits, failovers of backfills and an upgrade: 250 of `RandomSessionsTest`, 350 of `RandomGroupedJoinsTest`, 150 of `RandomStacksTest` and 250 of `RandomTimeJoinsTest`.
+None gave a wrong row, and one failed its rehearsal. A patch had put a `LAG` of texts into the column of a `LEAD` of numbers, as both are records, and the old readers then subtracted from a text.
+A record now keeps its column only if its formula is the same. So a ranking that carries one is built anew where it might have been computed into a fork.
+
 ## What stands in the way
 `mobile-usage` at 10M rows on five nodes and 32 quiet cores, three runs each in turn, with 6 s to settle. The candidate has [groups before lookups](groups-before-lookups.md), the first four idioms and the new kernels.
 

@@ -29,6 +29,10 @@ import org.junit.jupiter.params.provider.MethodSource;
 class RandomStacksTest {
     private static final int SEEDS = Integer.getInteger("shunt.fuzz.stacks", 16);
     private static final int EDITS = 5;
+
+    /** In this seed a window stops carrying a LEAD of numbers, and starts to carry a LAG of texts. */
+    private static final int RECORD_OF_ANOTHER_TYPE = 5132;
+
     private static final String TABLE =
             "CREATE TABLE t (id INT PRIMARY KEY, p BOOLEAN, a INT, n NUMERIC, s TEXT, ts TIMESTAMP);\n";
 
@@ -96,7 +100,8 @@ class RandomStacksTest {
     private static final AtomicInteger FORKED_STACKS = new AtomicInteger();
 
     static IntStream seeds() {
-        return EditedUnderWrites.seeds("shunt.fuzz.stacks", SEEDS);
+        return IntStream.concat(
+                EditedUnderWrites.seeds("shunt.fuzz.stacks", SEEDS), IntStream.of(RECORD_OF_ANOTHER_TYPE));
     }
 
     @AfterAll

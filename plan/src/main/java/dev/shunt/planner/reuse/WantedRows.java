@@ -10,6 +10,7 @@ import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -95,6 +96,11 @@ record WantedRows(RowDesign design, List<RowDesign.Column> columns, List<Edge> e
                     }
                     if (isSame.test(column, place)) {
                         return 2;
+                    }
+                    // The old readers go on over the new rows for a while, and a record's type does not say what it
+                    // holds.
+                    if (before.getFirst().columns().get(place).type().equals(Type.RECORD)) {
+                        return -1;
                     }
                     double similarity = reuse.similarity(before, place, edges, column);
                     return similarity > 0 ? similarity : -1;
