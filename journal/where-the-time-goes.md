@@ -95,4 +95,16 @@ It also had differences that can be lent, cheaper lookups and the new format of 
 Writers dipped twice. In change 02 a machine that lost half its time received 110 MB/s of replicas, and took about 0.2 s to say whether a deleted key had a row. After change 11, merges of its results wrote 110 to 170 MB/s on each machine, and epochs took 2.5 s.
 
 ## The queue on a busy link
-Is the delay of small messages, while replicas are sent, a queue that a narrower window for downloads would shorten? One run changes that window every 3 s.
+Is the delay of small messages, while replicas are sent, a queue that a narrower window for downloads would shorten? [The fourth run](results/parcels-3B-robbed-machines.txt) changed it every 3 s, between 16, 4 and 2 chunks of 512 kB for each peer. It took 52 core-hours.
+
+**It gained nothing worth having.** In the first build an empty epoch took 187, 143 and 155 ms at the median, and 389, 392 and 331 at the ninth decile. The window stays at 16.
+
+**That set of machines was far worse, and shows what still stands in the way.** Neighbours took 12% of the time, and 26-40% from six machines. Three disks stalled for seconds, and three times all shards went back to a checkpoint for that.
+The changes took **221 s, with 84% of the rate, and 18% in the worst 10 s.** The worst lag was 10.01 s, in the steady phase, around one of those returns. The narrow windows may have slowed checkpoints, so this is not a clean figure either.
+
+- **The write window held the writers,** and not the coordinator. With a robbed machine busy for 1 to 2 s of each epoch, and checkpoints of up to 2.7 s, the unsaved work filled it. The median node was busy for 0.2 s.
+  Most of that machine's time does not shrink with the rows: an epoch of 8,000 took it 0.7 s, and one of 250,000 took 1.4. So the window buys little safety there, and should learn that part apart.
+- **A `DELETE` did wait for a robbed or stalled leader here,** for 20 to 250 ms on average. Counts from followers would help on such machines.
+- **The first writes after a build start slowly:** 3,000 to 26,000 rows an epoch for 9 s, as cold epochs make rows seem dear.
+- Change 09 took 54 MB of disk on one node, where its bound was 44. It had no budget.
+- Nine of ten estimates were within a factor of 2, against four in the run before. A new cluster had taken each zone for one machine.

@@ -15,7 +15,7 @@ class SparedCoordinatorTest {
 
     private final Rehearsal rehearsal = new Rehearsal(
             Long.getLong("simulation.seed", 1),
-            Setup.steady().withNodes(NODES).withShards(2 * NODES),
+            Setup.steady().withNodes(NODES).withShards(4 * NODES),
             Definition.PLAIN);
     private final SimulatedCluster cluster = rehearsal.cluster;
 
@@ -43,7 +43,7 @@ class SparedCoordinatorTest {
                 () -> cluster.state().generation().members().size() == members);
         List<NodeId> leaders = cluster.state().generation().leaders();
         NodeId coordinator = cluster.log.leader().orElseThrow();
-        assertThat(leaders).doesNotContain(coordinator).allMatch(node -> Collections.frequency(leaders, node) <= 3);
+        assertThat(leaders).doesNotContain(coordinator).allMatch(node -> Collections.frequency(leaders, node) <= 5);
         return coordinator;
     }
 }

@@ -109,7 +109,7 @@ final class LeaderChoice {
     /** For each shard. Empty if one has none. */
     private Optional<List<List<NodeId>>> readyCandidates(Predicate<NodeId> lastResort) {
         SortedSet<NodeId> usable = roster.usable();
-        boolean sparesCoordinator = term.shape().staying().size() >= NODES_THAT_SPARE_THE_COORDINATOR;
+        boolean sparesCoordinator = sparesCoordinator();
         var candidates = new ArrayList<List<NodeId>>();
         for (ShardId shard : term.shape().shards()) {
             List<NodeId> well =
@@ -118,6 +118,14 @@ final class LeaderChoice {
                     sparesCoordinator ? ifPossibleWithout(term.transport().self()::equals, well) : well);
         }
         return candidates.stream().anyMatch(List::isEmpty) ? Optional.empty() : Optional.of(candidates);
+    }
+
+    /** Not if the busiest node would then lead over a quarter more, as with one shard for each. */
+    private boolean sparesCoordinator() {
+        int nodes = term.shape().staying().size();
+        int shards = term.shape().shardCount();
+        return nodes >= NODES_THAT_SPARE_THE_COORDINATOR
+                && 4 * Math.ceilDiv(shards, nodes - 1) <= 5 * Math.ceilDiv(shards, nodes);
     }
 
     private static List<NodeId> ifPossibleWithout(Predicate<NodeId> unwanted, List<NodeId> nodes) {
