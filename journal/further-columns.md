@@ -48,7 +48,12 @@ All state afterwards is 411 MB against 409, and 840.5 against 840.3. A change of
 `RowCountsTest` counts 411,000 rows read for 183,000: the key columns of both stores, and the sorted values, are now read once.
 
 **A long backfill still writes the keys.** It saves a range each second, so that it can resume, and those hold the deciding columns and the new ones: 72 MB for the 14 that stay.
-Only what is sorted after the last piece has begun stays on the heap.
+Only what is sorted after the last piece has begun stays on the heap. On three nodes that shared a few busy cores, each stage of `rivers` 01 at 4M rows took 1.5 s, and the change's peak was 62 MB on each node.
+So the aim of 25 MB holds for what stays, and for all that is written only if a stage ends within its first range. Time to live was not compared on a quiet machine.
+
+## Tests
+`RandomCarriedColumnsTest` ran 200 new seeds without a difference from PostgreSQL. Stores gained columns 1,707 times, in 322 migrations with failovers and 156 epochs that fell behind.
+`RandomEditsTest` ran 1,000 new chains without a wrong answer. Two of them made the planner fail, in the keys of lookups, and both are mended.
 
 ## What it does not cover
 - Rows whose stored columns do not decide the new one, as in the indexes of joins without keys. All columns would have to be shuffled to tell the rows apart, which is all the work of a build.
