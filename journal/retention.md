@@ -49,6 +49,9 @@ as on forty machines, it would allow under 60,000. So a batch grows to three tim
 
 ## Checks
 `ExpirySimulationTest` has three nodes take turns, with lost commits and answers, deposed coordinators that go on, jumps of the clocks, and writers between a read and its commit.
-`promises/run ./shunt expiry` does the same to real processes, whose clocks it moves with libfaketime. It held with seeds 1 and 2.
+`promises/run ./shunt expiry` does the same to real processes, whose clocks it moves with libfaketime. It held with seeds 1 to 3.
 
 The simulation passed 400 seeds. Most seeds fail if a transaction names no keys as read, if the monotonic clock is ignored, or if the frontier alone decides what is deleted.
+
+An independent test (model-run) used the manual on real nodes, with kills, views that were behind and changes of the key. Totals were exact in 1,700 reads beside 3.3M rows.
+Under a `row_number()` over one partition of 700,000 rows, expiry lagged by 10 to 19 s at 25,000 rows a second, as each batch renumbers them all.
