@@ -45,6 +45,15 @@ One node of 1.5 GB on three crowded cores, 1.8M sales, and three updates of a sh
 So where a write changes a third of a view, catching up costs what a rebuild does. The gain is for smaller shares. With 100,000 sales, a catch-up reads 1,030 rows for a shop with 500 of them,
 and 120,069 for one with 20,000 (`FallingBehindTest`). A shop with over 256 sales on a shard is only [marked](lookups.md) in the referrers, so its sales are found by one scan of all.
 
+The same update 40 times, one every 0.75 s, with a read of the view after each:
+
+| | Before | Now |
+|---|--:|--:|
+| Returns to a checkpoint; migrations by the cluster | 18; 18 | 0; 0 (37 aborts) |
+| Different states that the view showed | 9 | 37 |
+| Updates by which it lagged at worst | 8 | 3 |
+| Worst lag of another view, s | 1.2 | 0.7 |
+
 ## Deleting old events below sessions
 A first user's `DELETE` of 132,000 old events took 205 s at `f18330ba`. It was run again with 1.9M events of 100,000 users and the eleven views of that graph which read only events, on three nodes of 1.5 GB that shared three cores.
 
@@ -68,6 +77,7 @@ The events' keys are random, so each slice meets the busy users again, and renum
 - `FallingBehindTest`: a random third of the stores of each golden plan go through three rounds, with failovers between ranges, and are compared with PostgreSQL.
 - `BehindTest`, and the storms of heavy writes in `RandomFaultsTest`, whose audit judges each read at its point.
 - A storm with series of heavy writes, on 80 seeds, every eighth at feature level 5. Rounds ended early in 31, and groups overlapped in 12.
+- A node of `f18330ba` was killed with a view set aside, and started with this release. The view was built again, and `verify` found it right. No rolling upgrade of real nodes was run in that state.
 - The promise check, on 11 cores of a machine with a load of 76 to 115:
 
 | Seed | Scenario | Result |
