@@ -7,6 +7,7 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.topology.NodeId;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 /** In a large cluster the coordinator keeps its cores for the log and for planning. */
@@ -21,29 +22,39 @@ class SparedCoordinatorTest {
 
     @Test
     void whicheverNodeCoordinatesLeadsNoShardAndTheOthersShareThem() {
-        NodeId first = awaitSparedCoordinator(NODES - 1);
+        NodeId first = awaitSparedCoordinator();
         rehearsal.migrate(Change.GREEN.target());
 
         cluster.crash(first);
         rehearsal.world.runFor(ofSeconds(5));
-        assertThat(awaitSparedCoordinator(NODES - 2)).isNotEqualTo(first);
+        rehearsal.world.runUntil(
+                "a successor", ofSeconds(20), () -> cluster.log.leader().isPresent());
+        assertThat(cluster.log.leader()).get().isNotEqualTo(first);
+        assertThatNoneLeadsMoreThanFive();
 
         cluster.revive(first);
-        awaitSparedCoordinator(NODES - 1);
+        awaitSparedCoordinator();
         long generation = cluster.state().generation().number();
         rehearsal.world.runFor(ofSeconds(5));
         assertThat(cluster.state().generation().number()).isEqualTo(generation);
         rehearsal.finish();
     }
 
-    private NodeId awaitSparedCoordinator(int members) {
-        rehearsal.world.runUntil(
-                "leaders on %d nodes".formatted(members),
-                ofSeconds(60),
-                () -> cluster.state().generation().members().size() == members);
+    private NodeId awaitSparedCoordinator() {
+        rehearsal.world.runUntil("leaders on all other nodes", ofSeconds(60), () -> {
+            Set<NodeId> members = cluster.state().generation().members();
+            return members.size() == NODES - 1
+                    && cluster.log
+                            .leader()
+                            .filter(node -> !members.contains(node))
+                            .isPresent();
+        });
+        assertThatNoneLeadsMoreThanFive();
+        return cluster.log.leader().orElseThrow();
+    }
+
+    private void assertThatNoneLeadsMoreThanFive() {
         List<NodeId> leaders = cluster.state().generation().leaders();
-        NodeId coordinator = cluster.log.leader().orElseThrow();
-        assertThat(leaders).doesNotContain(coordinator).allMatch(node -> Collections.frequency(leaders, node) <= 5);
-        return coordinator;
+        assertThat(leaders).allMatch(node -> Collections.frequency(leaders, node) <= 5);
     }
 }

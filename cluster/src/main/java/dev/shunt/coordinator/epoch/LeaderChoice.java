@@ -11,11 +11,12 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 
 /** Which nodes should lead the shards, as things stand. */
 final class LeaderChoice {
     /**
-     * From so many nodes on, the coordinator leads no shard that another node can. Every write waits for its cores, and its own work
+     * From so many nodes on, the coordinator leads no shard if others can. Every write waits for its cores, and its own work
      * takes half of them on forty machines, so its shards were the last in each backfill. See journal/where-the-time-goes.md.
      */
     private static final int NODES_THAT_SPARE_THE_COORDINATOR = 20;
@@ -109,23 +110,31 @@ final class LeaderChoice {
     /** For each shard. Empty if one has none. */
     private Optional<List<List<NodeId>>> readyCandidates(Predicate<NodeId> lastResort) {
         SortedSet<NodeId> usable = roster.usable();
-        boolean sparesCoordinator = sparesCoordinator();
         var candidates = new ArrayList<List<NodeId>>();
         for (ShardId shard : term.shape().shards()) {
-            List<NodeId> well =
-                    ifPossibleWithout(lastResort, ifPossibleWithout(roster::isStopping, candidates(shard, usable)));
             candidates.add(
-                    sparesCoordinator ? ifPossibleWithout(term.transport().self()::equals, well) : well);
+                    ifPossibleWithout(lastResort, ifPossibleWithout(roster::isStopping, candidates(shard, usable))));
         }
-        return candidates.stream().anyMatch(List::isEmpty) ? Optional.empty() : Optional.of(candidates);
+        return candidates.stream().anyMatch(List::isEmpty)
+                ? Optional.empty()
+                : Optional.of(sparingTheCoordinator(candidates));
     }
 
-    /** Not if the busiest node would then lead over a quarter more, as with one shard for each. */
-    private boolean sparesCoordinator() {
-        int nodes = term.shape().staying().size();
-        int shards = term.shape().shardCount();
-        return nodes >= NODES_THAT_SPARE_THE_COORDINATOR
-                && 4 * Math.ceilDiv(shards, nodes - 1) <= 5 * Math.ceilDiv(shards, nodes);
+    /** Not if the busiest node would then lead over a quarter more, as with one shard for each, or when a partner is down. */
+    private List<List<NodeId>> sparingTheCoordinator(List<List<NodeId>> candidates) {
+        if (term.shape().staying().size() < NODES_THAT_SPARE_THE_COORDINATOR) {
+            return candidates;
+        }
+        List<List<NodeId>> others = candidates.stream()
+                .map(nodes -> ifPossibleWithout(term.transport().self()::equals, nodes))
+                .toList();
+        return 4 * mostLedByOne(others) <= 5 * mostLedByOne(candidates) ? others : candidates;
+    }
+
+    private static long mostLedByOne(List<List<NodeId>> candidates) {
+        return Collections.max(PlacementPolicy.leaders(candidates).stream()
+                .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
+                .values());
     }
 
     private static List<NodeId> ifPossibleWithout(Predicate<NodeId> unwanted, List<NodeId> nodes) {
