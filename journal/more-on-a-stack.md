@@ -41,6 +41,7 @@ The groups behind a `DISTINCT` with a `FILTER` no longer have the rows that it t
 **Wrong guesses.**
 - That a live ranking of the same outline means "keep the store". That held for windows, which have a store of their own only from an earlier release. But a `ROW_NUMBER` over fewer rows has the same outline,
   and adding one made an unedited view leave its stack: four stores were built.
+- That stored groups of the same sessions must be those of the view itself. A second view that only added them up made the first store all its values at its next edit.
 - That a session's text could cut the partitions as it is. Making it again for each call took 13% of the time of an append.
 
 **Tests.** 1,000 new seeds ran against PostgreSQL, through edits, failovers of backfills and an upgrade: 250 of `RandomSessionsTest`, 350 of `RandomGroupedJoinsTest`, 150 of `RandomStacksTest` and 250 of `RandomTimeJoinsTest`.

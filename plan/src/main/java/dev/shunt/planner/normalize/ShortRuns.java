@@ -144,6 +144,11 @@ final class ShortRuns {
         NormalRelation of(Rows rows, List<Term> keys, List<Aggregation.Call> calls);
     }
 
+    /** Without any aggregate. */
+    NormalRelation bareGroups() {
+        return Aggregation.of(Rows.of(layer), keys.stream().map(rows::passedOn).toList(), List.of());
+    }
+
     /** Gives the keys, and then the calls. */
     NormalRelation grouped(Grouping grouping) {
         List<List<Aggregation.Call>> parts = calls.stream().map(this::partsOf).toList();

@@ -329,11 +329,12 @@ final class ViewNormalizer {
         return Draft.safe(groups.with(groups.columns().subList(0, width)));
     }
 
-    /** Groups that are stored with all their values stay so, for as long as they can be kept or patched. */
+    /** Groups that are stored with all their values stay so, for as long as they can be kept or patched. So do those of short runs. */
     private NormalRelation groupsOf(Rows rows, List<Term> keys, List<Aggregation.Call> calls) {
         ShortRuns.Grouping grouping = (input, by, all) -> sharedGroups.aggregate(view.name(), input, by, all);
         return (stacks ? ShortRuns.of(rows, keys, calls, rankings.live()) : Optional.<ShortRuns>empty())
-                .filter(_ -> !sharedGroups.resemblesStoredGroups(Aggregation.of(rows, keys, List.of())))
+                .filter(runs -> sharedGroups.resemblesStoredGroups(runs.bareGroups())
+                        || !sharedGroups.resemblesStoredGroups(Aggregation.of(rows, keys, List.of())))
                 .map(runs -> runs.grouped(grouping))
                 .orElseGet(() -> grouping.of(rows, keys, calls));
     }
