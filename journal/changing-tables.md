@@ -47,8 +47,11 @@ writes that do not fit. It found that a queued change took a copy for a loss of 
 With the ledger's test weakened to the published point, 1 of its 75 seeds fails, and with none 7 do. `RandomEditsTest` narrows and copies the tables of random graphs.
 The probe `tables` made 84 changes through eight kills and pauses of real nodes, with no breach.
 
+An independent test (model-run) found that text lost data: it was compared as a value of the new type, which is no test where reading cuts it, as for a `DATE` or a `REAL`.
+It is now compared in a wider type, or with its own spelling.
+
 ## Figures, and what stands in the way
-[The manual](../docs/tables.md#what-it-takes) has the times. At 10M rows on three cores, a test in place took 3.2 s, of which 1.4 s were its scan, and a copy with its views 15.3 s, of which 14.2 s were backfills.
+[The manual](../docs/tables.md#what-it-takes) has the times on 32 cores, where a test in place is 5.6 times as quick as a copy, and the estimates lay between 0.45 and 2.1 times the outcome. At 10M rows on three cores, a test in place took 3.2 s, of which 1.4 s were its scan, and a copy with its views 15.3 s, of which 14.2 s were backfills.
 So not copying gains about five times. The cut-over is not what one waits for: no write waited over 0.5 s.
 
 The limit for a new key is one scan, one shuffle and one sorted write of the table. A split is just that, for two narrow columns, and took 3.7 s. Two things keep a new key at four times that:

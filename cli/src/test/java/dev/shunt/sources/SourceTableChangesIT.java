@@ -1,14 +1,17 @@
 package dev.shunt.sources;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -130,9 +133,14 @@ class SourceTableChangesIT {
 
     @Test
     void whatTheSourceCouldNotKeepEqualIsRefused() {
+        assertThatThrownBy(() -> rig.admin.checkFollowedTables(
+                        List.of(new SourceFile("graph.sql", graph(FIRST.replace("(id)", "(shop, id)"))))))
+                .hasMessageContaining("has the key");
         Map.of(
-                        graph(FIRST.replace(", PRIMARY KEY (id)", "")), "cannot gain or lose",
-                        graph(FIRST.replace("id INT", "id TEXT, extra INT")), "with a new column")
+                        graph(FIRST.replace(", PRIMARY KEY (id)", "")),
+                        "cannot gain or lose",
+                        graph(FIRST.replace("id INT", "id TEXT, extra INT")),
+                        "with a new column")
                 .forEach((graph, message) -> assertThat(rig.cluster
                                 .shunt("apply", rig.cluster.graph(graph).toString(), "--yes")
                                 .err())

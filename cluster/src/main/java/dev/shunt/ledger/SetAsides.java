@@ -250,12 +250,19 @@ public record SetAsides(List<SetAside> all) {
                 && state.published().point().covers(state.checkpoint().point());
     }
 
+    /** An epoch from before a swap may blame the index that has become a table since. No table can be computed again. */
+    private static Stream<StoreId> blamedBy(Step.SetAsideStores step, Journal journal) {
+        return step.stores().stream()
+                .filter(store -> journal.live().catalog().tables().values().stream()
+                        .noneMatch(table -> table.store().id().equals(store)));
+    }
+
     private SetAsides leavingBehind(Step.SetAsideStores step, ClusterState state) {
         Journal journal = state.journal();
         Set<StoreId> taken =
                 all.stream().flatMap(group -> group.stores().stream()).collect(Collectors.toSet());
         Set<StoreId> fresh = Downstream.of(
-                step.stores().stream().filter(store -> !taken.contains(store)).toList(), journal.possibleDataflows());
+                blamedBy(step, journal).filter(store -> !taken.contains(store)).toList(), journal.possibleDataflows());
         var numbers = new AtomicInteger(journal.firstFreeNumber());
         var groups = new ArrayList<SetAside>();
         for (SetAside group : all) {
@@ -334,14 +341,7 @@ public record SetAsides(List<SetAside> all) {
      */
     private SetAsides adding(Step.SetAsideStores step, ClusterState state, boolean frontierIsLatest) {
         Journal journal = state.journal();
-        var roots = new LinkedHashSet<>(step.stores());
-        // An epoch from before a swap may blame the index that has become a table since. No table can be computed
-        // again.
-        journal.live()
-                .catalog()
-                .tables()
-                .values()
-                .forEach(table -> roots.remove(table.store().id()));
+        var roots = new LinkedHashSet<>(blamedBy(step, journal).toList());
         var kept = new ArrayList<SetAside>();
         for (SetAside group : all) {
             if (Collections.disjoint(group.stores(), step.stores())) {

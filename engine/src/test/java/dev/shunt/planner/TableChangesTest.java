@@ -1,6 +1,7 @@
 package dev.shunt.planner;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.ChangeClass;
@@ -15,11 +16,14 @@ import java.sql.SQLException;
 import java.util.List;
 import java.util.Optional;
 import java.util.Random;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -174,6 +178,61 @@ class TableChangesTest {
                             .work())
                     .containsKeys("notes", "prices");
         }
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            TEXT | INT | 007 | true
+            TEXT | INT | 7.5 | false
+            TEXT | BOOLEAN | t | true
+            TEXT | NUMERIC(9,2) | 1.5 | true
+            TEXT | NUMERIC(9,2) | 1.005 | false
+            TEXT | REAL | 1.50 | true
+            TEXT | REAL | 16777217 | false
+            TEXT | DOUBLE PRECISION | 0.30000000000000004 | true
+            TEXT | DOUBLE PRECISION | 9007199254740993 | false
+            TEXT | DATE | 2026-03-02 00:00 | true
+            TEXT | DATE | 2026-03-02 10:00 | false
+            TEXT | TIME | 10:00 | true
+            TEXT | TIME | 2026-03-02 10:00 | false
+            TEXT | TIME | 10:00+05 | false
+            TEXT | TIMESTAMP | 2026-03-02T10:00 | true
+            TEXT | TIMESTAMP | 2026-03-02 10:00+05 | false
+            TEXT | TIMESTAMPTZ | 2026-03-02 10:00+05 | true
+            TEXT | TIMESTAMPTZ | 2026-03-02 10:00:00.1234567 | false
+            JSON | JSONB | {"a": 1} | true
+            JSON | JSONB | {"a": 1, "a": 2} | false
+            JSONB | JSON | {"a": 1} | true
+            TEXT | JSON | {"a":1} | true
+            TEXT | JSON | { | false
+            """)
+    void textFitsOnlyIfNothingOfItIsLost(String from, String to, String value, boolean fits) throws SQLException {
+        String table = "CREATE TABLE t (id INT PRIMARY KEY, v %s);";
+        Postgres.execute(
+                postgres,
+                "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + table.formatted(from)
+                        + "INSERT INTO t VALUES (1, '%s')".formatted(value));
+        try (var rig = new PlannerRig(postgres, List.of(new SourceFile("t.sql", table.formatted(from))))) {
+            rig.begin(List.of(new SourceFile("t.sql", table.formatted(to))), PlannerRig.USUAL);
+
+            assertThat(rig.fill().failures()).hasSize(fits ? 0 : 1);
+        }
+    }
+
+    @Test
+    void aSplitSaysWhenItFindsNoRowsAndKeepsNoColumnWhoseRowsNoLongerMatch() {
+        var planner = new Planner();
+        var careful = new PlanOptions(false, false, false, Optional.empty());
+        String whole = "CREATE TABLE t (id INT PRIMARY KEY, team TEXT, name TEXT);";
+        String part = "CREATE TABLE teams /* split from %s */ (team INT PRIMARY KEY, name TEXT);";
+        GraphVersion live = planner.plan(GraphVersion.EMPTY, List.of(new SourceFile("t.sql", whole)), careful, 1)
+                .next();
+        Function<String, Plan> plan = sql -> planner.plan(live, List.of(new SourceFile("t.sql", sql)), careful, 9);
+
+        assertThat(plan.apply(whole + part.formatted("tt")).tables().getFirst().reason())
+                .contains("empty, as no live table tt");
+        assertThatThrownBy(() -> plan.apply(whole.replace(", name TEXT", "") + part.formatted("t")))
+                .hasMessageContaining("Dropping column t.name");
     }
 
     private static PlannerRig start(int seed, Random random) throws SQLException {

@@ -4,6 +4,8 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.dataflow.Store;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.sources.compare.OriginTables;
 import dev.shunt.sources.connector.ConnectorCheck;
 import dev.shunt.sources.kafka.KafkaReader;
@@ -16,7 +18,10 @@ import dev.shunt.value.SqlException;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -50,13 +55,43 @@ final class OriginChecks {
             tables.forEach(table -> matchers.put(spec.tables().get(table.name()), ColumnMatcher.of(spec, table)));
             return spec.postgres()
                     .filter(_ -> !tables.isEmpty())
-                    .flatMap(server -> PostgresReader.findLackingColumn(server, matchers));
+                    .flatMap(server -> PostgresReader.findLackingColumn(server, matchers))
+                    .or(() -> refusalOfNewKeys(spec));
         } catch (Halt halt) {
             return Optional.of(halt.getMessage());
         } catch (SqlException _) {
             // The planner tells of a mistake in the SQL, and better.
             return Optional.empty();
         }
+    }
+
+    /** A key that PostgreSQL does not keep unique, or does not send, would stop the source at the swap. */
+    private Optional<String> refusalOfNewKeys(SourceSpec spec) {
+        List<Catalog.Writable> rekeyed = tablesOf(spec).stream()
+                .filter(table -> !table.hasRowId()
+                        && live.table(table.name())
+                                .filter(old -> !keyOf(old).equals(keyOf(table)))
+                                .isPresent())
+                .map(OriginChecks::unstored)
+                .toList();
+        return rekeyed.isEmpty() || spec.postgres().isEmpty()
+                ? Optional.empty()
+                : PostgresReader.findObstacle(spec, rekeyed);
+    }
+
+    private static Set<String> keyOf(TableDefinition table) {
+        return table.primaryKey().stream().map(namesOf(table)::get).collect(Collectors.toSet());
+    }
+
+    private static Catalog.Writable unstored(TableDefinition table) {
+        var store = new Store.Table(
+                new StoreId(0),
+                table.primaryKey(),
+                table.columns().stream()
+                        .map(TableDefinition.ColumnDefinition::defaultValue)
+                        .toList());
+        return new Catalog.Writable(
+                table, store, IntStream.range(0, table.columns().size()).boxed().toList());
     }
 
     private Optional<String> refusalOfConnector(SourceSpec spec, List<TableDefinition> tables) {

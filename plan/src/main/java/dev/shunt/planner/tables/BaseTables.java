@@ -125,7 +125,7 @@ public final class BaseTables {
         if (origin.isPresent()) {
             return split(table, origin.get());
         }
-        note(table.name(), Action.CREATE, "it starts empty");
+        note(table.name(), Action.CREATE, "it starts empty" + moves.whyEmpty(table));
         return inNewStore(
                 table, IntStream.range(0, table.columns().size()).boxed().toList());
     }

@@ -6,6 +6,7 @@ import static dev.shunt.planner.tables.Refit.names;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.Renaming;
 import dev.shunt.algebra.TableDefinition;
+import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Catalog.Writable;
 import dev.shunt.planner.Refusal;
@@ -71,7 +72,7 @@ final class Moves {
                 .anyMatch(part -> names(part).contains(column)
                         && part.expiry().isEmpty()
                         && names(before.definition()).containsAll(keyNames(part))
-                        && names(after).containsAll(keyNames(part)));
+                        && keyThatIsLacking(part, after).isEmpty());
     }
 
     /** Whether another table takes all of this one's columns for good, and has its key. */
@@ -95,20 +96,35 @@ final class Moves {
                 .flatMap(comment -> Stream.ofNullable(live.tables().get(comment.formerName())));
     }
 
-    /** Rows are matched by their stored keys. */
     private static void requireKeyOf(TableDefinition other, TableDefinition table) {
-        for (int column : other.primaryKey()) {
-            var key = other.columns().get(column);
-            int position = names(table).indexOf(key.name());
-            if (position < 0 || !new TypeChange(table.columns().get(position).type(), key.type()).keepsForm()) {
-                throw new Refusal(
-                        "Cannot merge %1$s with %2$s: their rows are matched by the key of %2$s, and the live %1$s has no column %3$s of a type like %4$s."
-                                .formatted(
-                                        table.name(),
-                                        other.name(),
-                                        key.name(),
-                                        key.type().sqlName()));
-            }
-        }
+        keyThatIsLacking(other, table).ifPresent(key -> {
+            throw new Refusal(
+                    "Cannot merge %1$s with %2$s: their rows are matched by the key of %2$s, and the live %1$s has no column %3$s of a type like %4$s."
+                            .formatted(
+                                    table.name(),
+                                    other.name(),
+                                    key.name(),
+                                    key.type().sqlName()));
+        });
+    }
+
+    /** Rows are matched by their stored keys, so the table must have each column of the other's key in the same form. */
+    private static Optional<ColumnDefinition> keyThatIsLacking(TableDefinition other, TableDefinition table) {
+        return other.primaryKey().stream()
+                .map(other.columns()::get)
+                .filter(key -> table.columns().stream()
+                        .noneMatch(column -> column.name().equals(key.name())
+                                && new TypeChange(column.type(), key.type()).keepsForm()))
+                .findFirst();
+    }
+
+    /** For a new table without an {@linkplain #originOf origin}. On a new cluster that is as it should be, and elsewhere it may be a typo. */
+    String whyEmpty(TableDefinition table) {
+        return desired.renamings().stream()
+                .filter(comment ->
+                        comment.kind() == Renaming.Kind.SPLIT && comment.table().equals(table.name()))
+                .map(comment -> ", as no live table %s has its columns".formatted(comment.formerName()))
+                .findFirst()
+                .orElse("");
     }
 }

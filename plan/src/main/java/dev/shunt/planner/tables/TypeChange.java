@@ -2,6 +2,7 @@ package dev.shunt.planner.tables;
 
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.value.SqlException;
@@ -59,19 +60,34 @@ record TypeChange(Type from, Type to) {
         return to.equals(from) ? value : new Expression.Call(Function.CAST, List.of(value), to);
     }
 
-    /**
-     * For a value that is not NULL. It must be the same when it is cast back. Text only spells a value, so it is compared as what
-     * it spells: '007' fits an INT, and '1.005' does not fit a NUMERIC(9, 2).
-     */
+    /** For a value that is not NULL. It must be the same when it is cast back, or be text that is read without loss. */
     Expression fits(Expression value) {
         Expression converted = Calls.cast(value, to);
-        Type common = spells(to) ? Type.TEXT : spells(from) ? to.unconstrained() : from.unconstrained();
-        return common.equals(to) || (spells(to) && to.precision() == Type.UNCONSTRAINED && to.kind() != Kind.CHAR)
-                ? Calls.of(Function.NOT, Calls.of(Function.IS_NULL, converted))
-                : Calls.of(
-                        Function.COALESCE,
-                        Calls.of(Function.EQUAL, Calls.cast(converted, common), Calls.cast(value, common)),
-                        Expression.FALSE);
+        if (spells(to)) {
+            return isSame(converted, value, Type.TEXT);
+        } else if (!spells(from)) {
+            return isSame(converted, value, from.unconstrained());
+        }
+        // No type of time has more than six decimals, so a wider one would round them alike.
+        Expression isFiner = Calls.of(
+                Function.MATCHES, Calls.cast(value, Type.TEXT), new Expression.Constant("\\.\\d{7}", Type.TEXT));
+        Expression isRead = switch (to.kind()) {
+            case SMALLINT, INT, BIGINT, BOOLEAN, UUID -> Expressions.not(Calls.of(Function.IS_NULL, converted));
+            case NUMERIC, REAL, DOUBLE -> isSame(converted, value, Type.NUMERIC);
+            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+                Expressions.and(List.of(isSame(converted, value, Type.TIMESTAMPTZ), Expressions.not(isFiner)));
+            case TIME -> Expressions.and(List.of(isSame(converted, value, Type.INTERVAL), Expressions.not(isFiner)));
+            // Nothing wider could show what the others drop, such as a key that a JSON object has twice.
+            default -> Expression.FALSE;
+        };
+        return Expressions.or(List.of(isRead, isSame(converted, value, Type.TEXT)));
+    }
+
+    private static Expression isSame(Expression one, Expression other, Type comparedAs) {
+        return Calls.of(
+                Function.COALESCE,
+                Calls.of(Function.EQUAL, Calls.cast(one, comparedAs), Calls.cast(other, comparedAs)),
+                Expression.FALSE);
     }
 
     private static boolean spells(Type type) {
