@@ -36,7 +36,16 @@ With a hash for the key, the sessions' extremes fell from 1.1 rows for each even
 
 The groups behind a `DISTINCT` with a `FILTER` no longer have the rows that it turns away (`SparseLevel`). Short sessions had each left one there: a new threshold in `mobile-usage` wrote 66,000 rows in place of 75,000, by `RowCountsTest`, and change 01 half as many as before.
 
-**What it costs.** A scan of such a view computes the calls below it, and reads all the rows where a ranking with a limit would skip those of a large partition. We did not time reads.
+**What it costs.** A scan of such a view computes the calls below it, and reads all the rows where a ranking with a limit would skip those of a large partition. One node of a busy machine, 500,000 rows, the best of 15 reads in ms, once for each commit:
+
+| | `e53ae9ef` | Now |
+|---|--:|--:|
+| One user's numbered rows; landing pages; starts of sessions | 4.3; 6.7; 21 | 7.5; 9.0; 3.5 |
+| The landing pages of a user with 100,000 rows | 22 | 32 |
+| All of the three views | 75; 51; 196 | 71; 73; 200 |
+| The node's folder, MB | 23 | 12 |
+
+The first rows of whole partitions are read from the stack while another view numbers all the rows there. If that goes, they get a store of their own at their next edit.
 
 **Wrong guesses.**
 - That a live ranking of the same outline means "keep the store". That held for windows, which have a store of their own only from an earlier release. But a `ROW_NUMBER` over fewer rows has the same outline,

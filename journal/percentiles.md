@@ -50,6 +50,20 @@ On one node of a busy machine, once each: a p95 in three groups of 120,000 rows 
 
 `RandomStatisticsTest` equalled PostgreSQL on 1,002 new seeds, through edits, failovers of backfills and an upgrade.
 
+Later, nine of that test's queries ran with ten million rows in the group. We did not trace why the last column is higher.
+
+| Rows of a write | 10 | 10,000 | 10,000,000 |
+|---|--:|--:|--:|
+| `sum`, `avg`, `stddev` and `count(DISTINCT)` | 19 | 22 | 23 |
+| `MIN` and `MAX` | 19 | 32 | 145 |
+| `percentile_disc` | 43 | 38 | 71 |
+| `mode` | 11 | 18 | 1,187 |
+| `string_agg(DISTINCT ...)` | 14 | 15 | 14 |
+| Two of `(array_agg(...))[1]` | 15 | 27 | 136 |
+| `DISTINCT ON` | 7 | 13 | 68 |
+| The last row of each run of a stack | 13 | 251 | 357 |
+| A join on a range | 27 | 516 | 1,459 |
+
 **What it costs.** A small group is read three times in an epoch: to see whether it has grown, and for its old and its new result. Each fraction has its own trace. One trace for all fractions of a value would save that, but an
 accumulator is what has inputs, an identity and a backfill, and then adding a fraction would change the others. An accumulator that is added to live groups gets its anchors in the epoch that attaches it, which reads its values up to three times.
 
@@ -60,7 +74,7 @@ accumulator is what has inputs, an identity and a backfill, and then adding a fr
 | `string_agg`, `array_agg`, `jsonb_agg` | 1,800; 7,900 | The result is as long. `plan` warns |
 | `EXISTS` with one inequality | 381; 1,880 | `plan` warns. A test against the key's `MAX` would still read the other side whenever that moves |
 | A running sum or `row_number()` that a store reads, written at random places | 2,721; 14,789 and 474; 2,931 | So many results change |
-| `sum() OVER (PARTITION BY ...)`, `percent_rank()`, `ntile()`; a comparison with the group's mean | 3,051; 15,051 for the first | All results change, or all are tested. `ntile` and the comparison read far more than they change |
+| `sum() OVER (PARTITION BY ...)`, `percent_rank()`, `ntile()`; a comparison with the group's mean | 3,051; 15,051 for the first | All results change, or all are tested. `ntile` and the comparison read far more than they change. `plan` warns |
 
 `LAG`, `FIRST_VALUE`, bounded frames, a running `MAX`, the first rows of a ranking, and semi joins by a key stayed under 220 rows.
 
