@@ -1,6 +1,7 @@
 package dev.shunt.trace;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
@@ -12,6 +13,7 @@ import dev.shunt.batch.WeightedBatch;
 import dev.shunt.testing.Batches;
 import dev.shunt.testing.Batches.Weighted;
 import dev.shunt.work.WorkContext;
+import dev.shunt.work.WorkFailure;
 import java.util.BitSet;
 import java.util.HexFormat;
 import java.util.List;
@@ -47,6 +49,21 @@ class StripesTest {
 
         assertThat(Batches.rows(trace.lookup(keys, NUMBERS, work)))
                 .containsExactlyInAnyOrder(Weighted.of(1, 6L, null, 6L), Weighted.of(-1, 6L, null, 6L));
+    }
+
+    @Test
+    void aDamagedStripeFailsWhoeverReadsItWhetherAtOnceOrOnlyLater() {
+        BytesRun run = runOf(INDEX, RunFormat.STRIPED);
+        Extent texts = run.index().segments[0].page(run).part(0, 1);
+        run.bytes[(int) texts.end() - 1] ^= 1;
+        Trace trace = Trace.empty(INDEX).attach(run);
+        Trace retracted = trace.insert(Batches.of(List.of(row(5, -1))), work);
+        Keys key = Keys.ofSorted(INDEX.order(), 1, Batches.of(List.of(row(5, 1))));
+
+        assertThat(Batches.rows(trace.lookup(key, NUMBERS, work))).containsExactly(Weighted.of(1, 5L, null, 5L));
+        assertThatThrownBy(trace.lookup(key, Batches.allColumns(), work)::toList)
+                .isInstanceOf(WorkFailure.DamagedFile.class);
+        assertThatThrownBy(retracted.lookup(key, NUMBERS, work)::toList).isInstanceOf(WorkFailure.DamagedFile.class);
     }
 
     @Test
