@@ -47,7 +47,7 @@ at first it went by the batch, and a small patch read twice the rows. A constant
 
 ### Differences in pieces
 A change to a looked-up row touches facts anywhere. So the stores' differences and the touched keys are found once for a shard, which is about a quarter of the work, and each piece derives those in its range of the facts' key (`TouchedLookups`).
-A follower that borrows repeats that quarter. The longest stage of change 05 on forty machines went from 16.5 s to 6.0, and its busiest node from 2.5 times the mean to 1.5. Those were different machines, too.
+A follower that borrows repeats that quarter. The longest stage of change 05 on forty machines went from 16.5 s to 6.0, and its busiest node from 2.5 times the mean to 1.5. Those were different machines, too. The three that were profiled borrowed no such piece, so loans of them are shown only by `PatchBackfillTest`.
 
 Facts that are spread by only a part of their key stay one piece. A range could end within such a prefix, and both sides would have to cut its rows.
 
