@@ -48,6 +48,8 @@ as on forty machines, it would allow under 60,000. So a batch grows to three tim
 `Snapshot` has no read of many keys.
 
 ## Checks
+The hour in the benchmarks ran on the first build. The same script ran for 38 minutes at `8f258216`, which has [horizons](horizons.md) and the new format of runs: 72 changes, and right totals at all 228 checks.
+
 `ExpirySimulationTest` has three nodes take turns, with lost commits and answers, deposed coordinators that go on, jumps of the clocks, and writers between a read and its commit.
 `promises/run ./shunt expiry` does the same to real processes, whose clocks it moves with libfaketime. It held with seeds 1 to 3.
 
