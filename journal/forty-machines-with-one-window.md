@@ -8,7 +8,7 @@ Do writers keep their rate on real machines, and where does a change now wait? T
 The run takes the same forty machines of 4 cores and one for the client, with 3 billion rows and 100,000 changes a second.
 
 ## The run
-Commit `49354715`, once, with no fault: [the report](../docs/results/parcels-3B-49354715.txt), and [the timelines](results/parcels-3B-49354715-timelines.txt). It took 65 core-hours.
+Commit `49354715`, once, with no fault: [the report](results/parcels-3B-49354715.txt), and [the timelines](results/parcels-3B-49354715-timelines.txt). It took 65 core-hours.
 The machines were not those of `f18330ba`'s run. They lost 10% of their time to neighbours, and five lost 23-42%. Four ran a profiler.
 
 | | `f18330ba` | `49354715` | Backfills, core-s | Idle share |

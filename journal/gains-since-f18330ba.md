@@ -24,7 +24,7 @@ Both stayed on branches, which were not kept. They were designed again, as [the 
 | `wip/percentiles` (`094922d1`) | A percentile is found from a stored bookmark. One write to a group of 3M rows shows in 0.04 s, and not 0.95 | A row still costs 190 µs, against 324 before and a bound of 80. It adds stored bytes, which we would rather change only once |
 
 ## Differences, events, the window and credits
-[The benchmarks](../docs/benchmarks.md#results) have these runs. The steps were timed only together; each one's own entry has its gain by itself, mostly in rows or processor seconds.
+[The runs](results/three-graphs-f18330ba-and-12bd7584.txt) were made at `12bd7584`. The steps were timed only together; each one's own entry has its gain by itself, mostly in rows or processor seconds.
 
 | Median of three, s | `f18330ba` | Now | The changes that fell most |
 |---|--:|--:|---|
@@ -38,9 +38,19 @@ Both stayed on branches, which were not kept. They were designed again, as [the 
 - **`parcels` gained little on one machine.** Changes 06 and 11 are full passes through a dozen lookups, and the other ten take 0.3 to 2.5 s, of which much is fixed.
 - **Not timed:** `larkspur`, `nexmark`, and anything at 100M rows.
 
+## Further columns, cheaper passes and shorter stages
+[The benchmarks](../docs/benchmarks.md#results) have these runs. Again the steps were timed only together, and the first two rows compare with the runs above, on other machines.
+
+| Median of three, s | Before | Now | The changes that moved |
+|---|--:|--:|---|
+| `parcels`, 20M rows | 17.2 | 15.7 | 06, from 2.8 to 2.0; 11, from 4.9 to 4.2; 12, from 0.7 to 0.4 |
+| `mobile-usage`, 10M | 18.1 | 14.9 | 08, from 3.4 to 1.5; 05, from 2.2 to 1.6 |
+| `storefront`, 3M, alternating | 11.5 | 8.9 | 01, from 2.1 to 0.6; 03, from 2.3 to 1.4. **Worse:** 06, from 1.25 to 1.6 |
+
+- **One machine gained far less than [forty](where-the-time-goes.md).** At these sizes most of a change is fixed: the command, planning, the estimate and a chain of stages. Five of `storefront`'s changes take about a second or less, and DuckDB needs under 0.4 s for four.
+- **Not timed:** `larkspur`, `nexmark`, anything at 100M rows, and peak disk. One change of `storefront` now passes its bound on disk in every run; that was not traced.
+
 ### Leads that nobody has followed
-- Small backfills wait behind longer chains. On forty machines one of 0.15 core-seconds lasted 46 s.
-- By reading, admission is told only of writers in the queue, and not of those whose answers are withheld. It may then take a busy cluster for an idle one. Since shown and fixed (`BusyEpochsTest`).
 - By reading, a proxy that rejects most voters' connections could set off an early election against a live leader.
-- With other seeds, `OverrunTest` logged `SetAsideStores` twice.
-- `AdmissionIT.countsThePairsOfARareKey` can fail high: 3 of 400 layouts of runs gave an estimate over its limit. Since fixed: the count of keys was only a floor under the sample, and is now also its ceiling where it misses no row (`LargeKeysTest.aRareKeyThatIsDrawnTooOften`).
+- `plan` says that a dropped window call gives "new values" in columns that stay, and can show 0 rows read for a view that gains a column.
+- With a filter on the time, a scan may load a copy where probes would do.

@@ -108,3 +108,37 @@ The changes took **221 s, with 84% of the rate, and 18% in the worst 10 s.** The
 - **The first writes after a build start slowly:** 3,000 to 26,000 rows an epoch for 9 s, as cold epochs make rows seem dear.
 - Change 09 took 54 MB of disk on one node, where its bound was 44. It had no budget.
 - Nine of ten estimates were within a factor of 2, against four in the run before. A new cluster had taken each zone for one machine.
+
+## After merges were paced
+Do the changes still hold their rate with large merges held back, and with all else that came after `cf0c0095`? The run has no instruments but the recorder.
+
+[The fifth run](../docs/results/parcels-3B-5eaec788.txt) was at `5eaec788`, with no fault, and took 47 core-hours. Neighbours took 6% of the time, but half of one machine's in changes 11 and 12.
+
+| The 12 changes | Seconds | |
+|---|--:|---|
+| **Took** | **138** | With **93% of the rate, and 55% in the worst 10 s,** so it does not count toward the target. The worst lag was 6.8 s |
+| The limit for the work that they did | 45 | 5,090 core-seconds, on the 113 cores that the third run's steady traffic left idle |
+| The limit of these machines | 30 | The least rows at the 79 ns of this run's sums, 15 s, and the same fixed costs |
+
+| Change | Took, s | Half | 90% | All | Tail | Core-s | Backfills, to the 90% | Idle | Why the last were last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| First build | 152 | 96.5 | 117.5 | 150.5 | 33 | 7,462 | 36% | 16% | 1.3 times the work |
+| 02 | 8.0 | 4.5 | 5.5 | 7 | 1.5 | 310 | 31% | 15% | The same node, as in all but change 12. We take it for one with five shards |
+| 04 | 5.9 | 1 | 1.5 | 4 | 2.5 | 148 | 15% | 50% | And a machine that lost 40% |
+| 05 | 11.5 | 6.5 | 7.5 | 10 | 2.5 | 547 | 37% | 27% | |
+| 06 | 14.7 | 8.5 | 10 | 12.5 | 2.5 | 776 | 40% | 18% | |
+| 08 | 9.0 | 4 | 6 | 8 | 2 | 448 | 37% | 26% | |
+| 09 | 5.1 | 2 | 2.5 | 4.5 | 2 | 209 | 39% | 26% | |
+| 10 | 4.4 | 2 | 2.5 | 3.5 | 1 | 209 | 38% | 29% | |
+| 11 | 61.1 | 22.5 | 31.5 | 45.5 | 14 | 2,281 | 36% | 22% | And a machine that lost 50% |
+| 12 | 4.3 | 0.5 | 0.5 | 1 | 0.5 | 29 | 5% | 41% | Hot partitions |
+
+Change 02 no longer waits 2.4 s for its checkpoint, which is what pacing merges was for. The first build's merges now run on into the steady phase, where they took 9% of the machines, and the rate held.
+
+## What stands in the way
+The changes take three times the limit for their work, and four and a half times that of the machines.
+
+1. **One robbed machine still costs the writers their rate.** In change 11 the busiest node took 1.5 to 2.3 s of many epochs, which the window counted as 0.6 to 0.9 s of work. Learning what of that does not depend on the rows is the next step.
+2. **The tail is 28 s, and the slower half 16 more.** Only a shard's two followers can help, only after their own pieces, and not with sorts. The coordinator's four shards make four nodes a quarter busier.
+3. **Backfills get under two fifths of the machines while they run.** Sending and receiving replicas takes a fifth or more where much is written, as each row is written twice and each file is sent twice.
+4. **The profile of a backfill is flat** ([lookups 39%, sorts 19%](cheaper-passes.md)), and change 11 alone is 45% of the work.
