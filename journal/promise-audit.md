@@ -1242,3 +1242,20 @@ That check has none of the new stores, so two more were made at the same commit.
   Three earlier runs gave no verdict: we had given one's port to another cluster, and cut two off at 200 s.
 - **A rolling upgrade from `f18330ba`,** on three nodes with 60,000 rows of each of those graphs. Two changes ran on the old release, one with one new node, one with two, and four at level 6.
   After each of the last six, and a `DELETE`, `verify` found every view right. No traffic ran while nodes were changed.
+
+## 2027-01-10: all of it at 5eaec788
+Seed 16183, beside the whole test suite, which was a mistake: the load reached 186. **No answer was wrong, and no write was lost.** Of 54 scenarios, 45 held the first time that they ran.
+Ten needed `nft`, which the machine lacked, and ran once it had been installed. Those that had not held ran once more, but for `team`, when the load had fallen to between 20 and 40.
+
+| Scenario | First run, at a load of 129 to 186 | Second |
+|---|---|---|
+| `cuts`, `subscribers`, `indexes`, `sink`, `zones` | P3, and in three P10: lags of 12 to 18 s after a coordinator's fault | Held, with lags under 5 s |
+| `slow` | P3, P10, P49 and P50: a lag of 18.7 s | **P3 and P49: 14.2 s,** with the coordinator's link capped at 1 Mbit/s. It was replaced only after 11 s, by an election. Not traced further |
+| `borrowers` | **P2 and P50:** the last reads of a whole view took over 90 s. Its filter is costly on purpose, and earlier scans had taken 12, 63 and 120 s | All that was judged held, but one of six faults found no loan |
+| `self_check` | The judge found one doctored record, but not under P17 | Held |
+| `team` | P6 | Not run again |
+
+`team` seems the judge's mistake, as (cq) did. The coordinator was killed before any backfill had finished. The count of redone rows rose by 9,232 in the 0.4 s after the first was shown finished, with no fault in between, as the second read on.
+
+**The judge is weaker than it was in one point.** A view that is set aside counted as neglected unless a rebuild ran. One that [catches up](behind.md) now counts as attended, so a round that is stuck shows only by the 75 s of P26.
+An earlier run of `mixture`, with seed 6901 and a load of 99, had a lag of 12.6 s.
