@@ -21,7 +21,8 @@
   </modules>
 
   <properties>
-    <revision>0.1.0</revision>
+    <!-- The release's number, for the jars, the archive and the option that prints it. CHANGELOG.md begins with it. -->
+    <revision>0.6.0</revision>
     <root>${maven.multiModuleProjectDirectory}</root>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
@@ -270,7 +271,7 @@
       <scope>test</scope>
     </dependency>
     <dependency>
-      <!-- For @ExpectedToFail, on the tests of the README's known issues and of docs/limitations.md. -->
+      <!-- For @ExpectedToFail, on the tests of docs/known-issues.md and of docs/limitations.md. -->
       <groupId>org.junit-pioneer</groupId>
       <artifactId>junit-pioneer</artifactId>
       <version>2.3.0</version>
@@ -287,6 +288,10 @@
   <build>
     <pluginManagement>
       <plugins>
+        <plugin>
+          <artifactId>maven-clean-plugin</artifactId>
+          <version>3.5.0</version>
+        </plugin>
         <plugin>
           <artifactId>maven-dependency-plugin</artifactId>
           <version>3.8.1</version>

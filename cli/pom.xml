@@ -98,6 +98,27 @@
         </executions>
       </plugin>
       <plugin>
+        <!-- The launcher takes all of lib, so a checkout must not keep the modules of the release that it built before. -->
+        <artifactId>maven-clean-plugin</artifactId>
+        <executions>
+          <execution>
+            <id>other-releases</id>
+            <phase>prepare-package</phase>
+            <goals><goal>clean</goal></goals>
+            <configuration>
+              <excludeDefaultDirectories>true</excludeDefaultDirectories>
+              <filesets>
+                <fileset>
+                  <directory>${root}/target</directory>
+                  <includes><include>lib/shunt-*.jar</include><include>shunt-*.tar.gz</include></includes>
+                  <excludes><exclude>lib/shunt-*-${project.version}.jar</exclude><exclude>shunt-${project.version}.tar.gz</exclude></excludes>
+                </fileset>
+              </filesets>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
+      <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <executions>
           <execution>

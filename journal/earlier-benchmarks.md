@@ -4,7 +4,7 @@ The runs of the engine that kept its state in RocksDB, newest first. [benchmarks
 
 ## What the fixes cost
 
-`40f579d`, before [the fixes](../CHANGELOG.md#fixed-in-3e0d3305), against `14e6f9b`, which has all but the last few. They alternated on one machine of
+`40f579d`, before [the fixes](../CHANGELOG.md#fixed-in-03), against `14e6f9b`, which has all but the last few. They alternated on one machine of
 32 cores and 125 GB, three runs each, with new rows. [Each run's figures](results/20M-40f579d-and-14e6f9b.txt) are kept.
 
 ```

@@ -2,7 +2,7 @@
 
 **Problem.** A review of the documents (model-run) found 22 places where a promise had been narrowed, W1 to W22, and 23 where two documents disagreed. A weaker promise can hide a bug.
 
-**Rule.** Where the weaker words covered a bug, we mended the system, or listed what is left among the README's [known issues](../README.md#known-issues). Where they describe a choice, the documents now agree with it.
+**Rule.** Where the weaker words covered a bug, we mended the system, or listed what is left among the [known issues](../docs/known-issues.md). Where they describe a choice, the documents now agree with it.
 We read the 23 contradictions again against today's documents. One is left: P23 in the fixed list says that blind writes never conflict, and they do under `REPEATABLE READ` and over the lock of a deleted row.
 
 | | The weaker words | Now |

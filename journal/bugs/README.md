@@ -1,7 +1,7 @@
 # The bugs of `b213ac10`, and those found since
 
 IDs such as U1 and K24 are those of the reports on `b213ac10`. Older files in this folder use the same letters for the findings at `40f579d`; [the journal's index](../README.md#bugs) lists those.
-IDs that begin with N, G or M, or look like H2-1, are of later independent tests (model-run). The README's [known issues](../../README.md#known-issues) describe each open bug, and name its test.
+IDs that begin with N, G or M, or look like H2-1, are of later independent tests (model-run). The [known issues](../../docs/known-issues.md) describe each open bug, and name its test.
 
 ## Open
 ### Lost data, wrong answers and rights

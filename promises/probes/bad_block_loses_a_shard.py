@@ -5,7 +5,7 @@ One byte of a shard's largest file reads wrongly for one run of its node, and is
 another block on each, so that every row is sound on two.
 
 Expected: reads may fail meanwhile, but give no wrong count. Once the bytes are right again, a restart brings every row back (P2).
-At 40f579d, whose files were RocksDB's: a node deleted its replica at the first bad block, even if that was the last.
+At 0.2, whose files were RocksDB's: a node deleted its replica at the first bad block, even if that was the last.
 """
 import glob
 import os

@@ -5,7 +5,7 @@ Each of eight nodes can receive 200 Mbit/s. A migration joins 400 MB of rows tha
 Then it is made again by another key, and in the middle of that shuffle the receiver's link falls to 20 Mbit/s.
 
 Expected: no node is called slow in the first migration, and the receiver is within 6 s in the second.
-At commit 3e0d3305 the receiver was called slow in the first, and all shards went back to a checkpoint.
+At 0.3 the receiver was called slow in the first, and all shards went back to a checkpoint.
 """
 import os
 import re

@@ -5,7 +5,7 @@ While a COPY of 1.5 million rows is being computed, a follower is killed.
 A client on a healthy node then writes to the COPY's table as ingest should: it inserts one row and deletes another by its key, blindly.
 
 Expected: it never waits 10 s for an acknowledgement (P10).
-At 40f579d: the point from before the COPY is gone, so the DELETE, and every read of that table's views, waits until the COPY has ended.
+At 0.2: the point from before the COPY is gone, so the DELETE, and every read of that table's views, waits until the COPY has ended.
 With `control` no node is killed, and it passes.
 """
 import sys

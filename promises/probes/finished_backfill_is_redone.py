@@ -5,7 +5,7 @@ A migration has two steps: a ranking of 4 million rows, and a total that reads i
 second under way. Two seconds later a follower is killed. This is tried three times.
 
 Expected: the migration goes on without reading the ranking's input again (P6).
-At 40f579d: nothing saves a finished backfill until the next periodic checkpoint, so it starts again from its first row.
+At 0.2: nothing saves a finished backfill until the next periodic checkpoint, so it starts again from its first row.
 """
 import json
 import sys

@@ -4,7 +4,7 @@
 A large COPY waits behind another, and its client hangs up. Five seconds later, another client writes one of its rows.
 
 Expected: that write stays (P2, P388).
-At b213ac10: the COPY commits once it has its turn, and overwrites the row. With `control` there is no COPY in front.
+At 0.4: the COPY commits once it has its turn, and overwrites the row. With `control` there is no COPY in front.
 """
 import contextlib
 import os

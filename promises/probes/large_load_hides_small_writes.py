@@ -5,7 +5,7 @@ One COPY of 1.5 million rows goes into a table with costly views. Another client
 second, outside the keys of the COPY. No node fails, and no view is rebuilt.
 
 Expected: each small write is acknowledged within 10 s, and then shows in the table's view within 10 s (P3, P10).
-At 40f579d: the small writes are acknowledged at once, and stay out of the view until the whole COPY has been computed.
+At 0.2: the small writes are acknowledged at once, and stay out of the view until the whole COPY has been computed.
 """
 import sys
 

@@ -5,7 +5,7 @@ A follower freezes just as `apply` sends it a folder's sources, in whichever req
 one adds a source. The follower then wakes. It needs a PostgreSQL server's programs.
 
 Expected: the second source goes on (P35, P58).
-At b213ac10: the late request removes it, and its view says `fresh`. With `control` the node freezes after the first apply.
+At 0.4: the late request removes it, and its view says `fresh`. With `control` the node freezes after the first apply.
 """
 import contextlib
 import os

@@ -4,7 +4,7 @@
 One COPY of 800,000 rows goes into a table with costly views, just after some COPYs into a table that has none. No node fails.
 
 Expected: writes to a third table are acknowledged, and show in its view, within 10 s (P3, P10, P25).
-At 40f579d: the cheap rows have taught the cluster that an epoch can take 500,000 rows. So the COPY does not count as large, is
+At 0.2: the cheap rows have taught the cluster that an epoch can take 500,000 rows. So the COPY does not count as large, is
 computed in one piece, and nothing is published meanwhile: the unrelated view is stale, with no warning, and then its writers wait.
 With `control` the cheap rows are left out, and the same COPY passes.
 """

@@ -4,7 +4,7 @@
 One COPY of 290,000 rows goes into a table with 160 costly views. No node fails.
 
 Expected: writes to another table are acknowledged, and show in its view, within 10 s (P3, P10).
-At 40f579d: a load of up to 300,000 rows is never applied in parts, whatever it costs, so all writers of all tables wait for it.
+At 0.2: a load of up to 300,000 rows is never applied in parts, whatever it costs, so all writers of all tables wait for it.
 With `control` it has 310,000 rows, is applied in parts, and passes.
 """
 import sys

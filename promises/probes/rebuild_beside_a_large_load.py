@@ -5,7 +5,7 @@ While a COPY of 1.5 million rows is being computed, a small view of another tabl
 
 Expected (`window`): the change is refused, or is live within its window (P8).
 Expected (`writers`): writes to a third table are acknowledged, and show in its view, within 10 s (P3, P10, P25).
-At 40f579d: the change is admitted, though it cannot end before the COPY does, and passes its window with its view stopped.
+At 0.2: the change is admitted, though it cannot end before the COPY does, and passes its window with its view stopped.
 Its start also lets the rest of the COPY in at once, so the writers of all tables wait. With no argument, both are demanded.
 """
 import json

@@ -5,12 +5,12 @@ A view pairs the pages of each trip through a site. One INSERT of 8,000 rows add
 No node fails. In each case every read must answer, or say that the view is catching up, and the view must be fresh within 90 s.
 
 given_up   Small writes to ordinary trips go on throughout.
-           At 40f579d: the cluster judges that it could not keep the view fresh, as if those writes went to the crawler's trip.
+           At 0.2: the cluster judges that it could not keep the view fresh, as if those writes went to the crawler's trip.
            It refuses its own rebuild, and reads fail with 53100 (P3, P4, P26).
 hold       A change of the view's reader is held.
-           At 40f579d: nothing is rebuilt while the hold lasts, and the view says for ever that it is catching up (P3, P26).
+           At 0.2: nothing is rebuilt while the hold lasts, and the view says for ever that it is catching up (P3, P26).
 migration  A new aggregate is being filled into the view. That change was admitted, so it must also go live.
-           At 40f579d: it is rolled back, and apply exits with 4 (P9).
+           At 0.2: it is rolled back, and apply exits with 4 (P9).
 control    None of these. It passes.
 """
 import random

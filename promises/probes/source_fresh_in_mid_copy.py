@@ -5,7 +5,7 @@ A new source copies a quiet PostgreSQL table of 150,000 rows, which has costly v
 calls a view of it fresh, and then counts its rows. It needs a PostgreSQL server's programs.
 
 Expected: all the rows, as docs/sources.md says that all tables stand at one point of the origin once it streams (P57, P58).
-At 40f579d: the state changes when the copy's last rows are committed, and not when they can be read. So a "fresh" view shows
+At 0.2: the state changes when the copy's last rows are committed, and not when they can be read. So a "fresh" view shows
 a part of the copy, which the origin never had.
 """
 import os

@@ -5,7 +5,7 @@ The view `idle` lists the trucks that have sent nothing for five seconds. Every 
 empty at every committed point. It is then stopped for a rebuild, for at least twelve seconds.
 
 Expected: it answers as of the point that its warning names, and the time belongs to that point (P27, P31). So it stays empty, or is refused.
-At 40f579d: its rows stood still, but now() moved on. After five seconds it listed every truck.
+At 0.2: its rows stood still, but now() moved on. After five seconds it listed every truck.
 """
 import io
 import sys

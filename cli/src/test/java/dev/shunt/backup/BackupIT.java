@@ -206,7 +206,7 @@ class BackupIT {
         }
     }
 
-    /** The cluster is left as b213ac10 could leave it: with that release's marker, and a row that is newer than the backup. */
+    /** The cluster is left as 0.4 could leave it: with that release's marker, and a row that is newer than the backup. */
     @Test
     void aRestoreThatAnEarlierReleaseBeganIsNotResumed() throws Exception {
         succeed(original.shunt("backup", backup()));

@@ -73,7 +73,7 @@ final class FixtureGraph {
         views.put("fed", "SELECT depot, sum(price) AS total FROM scans JOIN orders USING (id) GROUP BY depot");
     }
 
-    /** What 165e749 lacked. 40f579d computed spaced and staged wrongly. */
+    /** What 0.1 lacked. Release 0.2 computed spaced and staged wrongly. */
     void addLaterFeatures() {
         table("later_types", """
                 id UUID PRIMARY KEY, f4 REAL, c CHAR(4), tz TIMESTAMPTZ, t TIME, ts TIMESTAMP(2), j JSON, jb JSONB, tags TEXT[],
@@ -104,7 +104,7 @@ final class FixtureGraph {
                 WHERE EXISTS (SELECT 1 FROM staging.orders WHERE staging.orders.id = marts.orders.id)""");
     }
 
-    /** Only 40f579d accepts it. {@link #asMeant} says how it read it. */
+    /** Only 0.2 accepts it. {@link #asMeant} says how it read it. */
     void addMisreadView() {
         views.put("misread", "SELECT tags[2:][1] AS second, count(*) AS n FROM later_types GROUP BY 1");
     }

@@ -12,7 +12,7 @@ import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Nothing that is stored depends on the locale, and what b213ac10 stored in a locale's digits opens. */
+/** Nothing that is stored depends on the locale, and what 0.4 stored in a locale's digits opens. */
 class LocalesIT {
     @TempDir
     Path folder;

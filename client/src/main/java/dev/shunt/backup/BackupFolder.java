@@ -47,7 +47,7 @@ public final class BackupFolder {
     private static final String CHECKSUMS = "SHA256SUMS";
     private static final String MANIFEST = "manifest.json";
     private static final String HISTORY = "history.json";
-    /** b213ac10 numbered the files in the digits of its locale. */
+    /** Release 0.4 numbered the files in the digits of its locale. */
     private static final Pattern CHECKSUM_LINE = Pattern.compile("([0-9a-f]{64})  (\\w[\\w\\p{Nd}.-]*)");
 
     /** The part of a manifest that every release can read. */

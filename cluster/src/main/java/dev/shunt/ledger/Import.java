@@ -29,7 +29,7 @@ public interface Import {
     /**
      * @param isSaved whether a recorded checkpoint holds all that has been written
      * @param version the number of the imported version, if {@link Step.BeginImport} may be taken again with a later one.
-     *     Release b213ac10 imported a graph without views under too low a number, and with no table that could be read
+     *     Release 0.4 imported a graph without views under too low a number, and with no table that could be read
      */
     record Progress(
             Stage stage,

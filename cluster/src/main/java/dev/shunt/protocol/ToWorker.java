@@ -60,7 +60,7 @@ public interface ToWorker {
     /** Only a coordinator of feature level 4 asks this, and no node of this release may compute for it. */
     Endpoint<Fence, Semantics> UNMENDED_SEMANTICS = new Endpoint<>("semantics", Fence.class, Semantics.class);
 
-    /** What the node computes by. One of f18330ba that was started at level 4 first turns to the semantics of level 5. */
+    /** What the node computes by. One of 0.5 that was started at level 4 first turns to the semantics of level 5. */
     @Since(5)
     Endpoint<Fence, Semantics> SEMANTICS = new Endpoint<>("enact-mends", Fence.class, Semantics.class);
 

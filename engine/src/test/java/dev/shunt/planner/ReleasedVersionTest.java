@@ -13,7 +13,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 /**
- * The file is a {@link GraphVersion} as f18330ba planned and encoded it, with its SQL. It has a window and a ranking over a UNION ALL,
+ * The file is a {@link GraphVersion} as 0.5 planned and encoded it, with its SQL. It has a window and a ranking over a UNION ALL,
  * a UNION with a formula, and a percentile, all of which would be stored otherwise today.
  */
 class ReleasedVersionTest {

@@ -73,7 +73,7 @@ class StripesTest {
         assertThat(BytesRun.of(striped, RunFormat.WHOLE_BLOCKS).bytes).isEqualTo(striped.bytes);
     }
 
-    /** The figure is from the writer of f18330ba. */
+    /** The figure is from the writer of 0.5. */
     @Test
     void belowLevelSixARunHasTheBytesThatTheLastReleaseWrote() {
         byte[] bytes = runOf(TABLE, RunFormat.atLevel(5)).bytes;

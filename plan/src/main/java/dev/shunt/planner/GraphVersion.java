@@ -42,7 +42,7 @@ public record GraphVersion(
         return retainMillis > 0;
     }
 
-    /** The tables that can be written and not read. Release b213ac10 left all so when it converted a graph without views. */
+    /** The tables that can be written and not read. Release 0.4 left all so when it converted a graph without views. */
     public List<String> unreadableTables() {
         return catalog.tables().keySet().stream()
                 .filter(table -> !catalog.relations().containsKey(table))

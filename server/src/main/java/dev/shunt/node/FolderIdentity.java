@@ -110,7 +110,7 @@ final class FolderIdentity {
         }
     }
 
-    /** b213ac10 wrote the numbers in the digits of its locale. */
+    /** Release 0.4 wrote the numbers in the digits of its locale. */
     private static String withAsciiDigits(String owner) {
         return DIGIT.matcher(owner)
                 .replaceAll(digit -> Integer.valueOf(digit.group()).toString());

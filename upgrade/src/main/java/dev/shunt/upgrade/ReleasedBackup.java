@@ -9,7 +9,7 @@ import java.util.function.Consumer;
 
 /** Brings what a released build saved in a backup up to date, as a conversion does for its folders. */
 public final class ReleasedBackup {
-    /** That of {@code 40f579d} and {@code 3e0d3305}. */
+    /** That of 0.2 and 0.3. */
     private static final int LAST_RELEASED_FORMAT = 3;
 
     private ReleasedBackup() {}

@@ -30,7 +30,7 @@ public record BaseFile(Path path) {
     /**
      * @param files the folder's own text as far as it has been applied. Empty until the first apply has succeeded
      * @param pending migrations that the folder started, and whose end it has not seen, oldest first
-     * @param feeds in a base that {@code b213ac10} or an earlier release wrote, one fingerprint of all of shunt.toml's declarations
+     * @param feeds in a base that 0.4 or an earlier release wrote, one fingerprint of all of shunt.toml's declarations
      * @param declarations those of shunt.toml, as far as they have been applied
      * @param feedsAreOutdated whether a saved plan may have changed declarations since {@code feeds} was written
      * @param sourceTables of a dbt project, all that its sources have named. Empty in a base that an earlier release wrote last

@@ -80,7 +80,7 @@ public final class SemanticsKeeper {
     }
 
     public void review() {
-        // A node of f18330ba that is asked turns to these semantics, so the stores that they change are set aside
+        // A node of 0.5 that is asked turns to these semantics, so the stores that they change are set aside
         // first.
         if (adopted
                 || term.ledger()

@@ -76,7 +76,7 @@ public final class Snapshots {
         return Long.parseLong(snapshot.getFileName().toString().substring(PREFIX.length()));
     }
 
-    /** b213ac10 named them in the digits of its locale. */
+    /** Release 0.4 named them in the digits of its locale. */
     private List<Path> newestFirst() throws IOException {
         return Durable.list(folder).stream()
                 .filter(path -> path.getFileName().toString().matches(PREFIX + "\\p{Nd}+"))

@@ -87,7 +87,7 @@ public final class RowKeys {
         return known.get(atom.id());
     }
 
-    /** One that breaks its ties by values, as those of f18330ba do, would have to be built again to hold the key. */
+    /** One that breaks its ties by values, as those of 0.5 do, would have to be built again to hold the key. */
     private static boolean mayPassOn(Atom.Ranked ranked, List<Term> key) {
         List<Term> held = Stream.concat(
                         ranked.partition().stream(), ranked.order().stream().map(Atom.Ranked.Order::value))

@@ -85,7 +85,7 @@ public final class IdleRankings {
         List<Atom.Ranked.Order> order = ranked.order().stream()
                 .map(key -> new Atom.Ranked.Order(restated.apply(key.value()), key.descending(), key.nullsFirst()))
                 .toList();
-        // Releases up to f18330ba stored every partition in canonical order.
+        // Releases up to 0.5 stored every partition in canonical order.
         Optional<Atom.Ranked> stored = Stream.of(partition, Terms.sorted(partition))
                 .map(parts -> Atom.Ranked.of(input.rows(), ranked.kind(), parts, order))
                 .filter(other -> !other.id().equals(ranked.id()) && isStored.test(other.id()))

@@ -62,7 +62,7 @@ final class Rankings {
         return extended(input, atom, List.of(new Attribute.Rank()));
     }
 
-    /** Up to f18330ba a union had no key. A ranking of that time stays as it is, for as long as it can be kept or patched. */
+    /** Up to 0.5 a union had no key. A ranking of that time stays as it is, for as long as it can be kept or patched. */
     private Atom.Ranked numbered(
             NormalRelation input, List<Term> partition, List<Order> order, List<Atom.Ranked.Call> calls) {
         List<Atom.Ranked> options = Stream.of(RowKeys.of(input.rows()), Dependencies.keyOf(input.rows()))

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
  * @param membership the version of the publication's row, and the rows that put the table in it; empty if none does
  * @param files for the table or each partition, the file that holds it, which TRUNCATE and any rewriting replace
  * @param columns the number of each, which one that is dropped and added again does not keep
- * @param structure absent in a position of 40f579d, and the table is then copied again
+ * @param structure absent in a position of 0.2, and the table is then copied again
  */
 record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> columns, Optional<Structure> structure) {
     static final Coverage NONE = new Coverage("", Map.of(), Map.of(), Optional.empty());

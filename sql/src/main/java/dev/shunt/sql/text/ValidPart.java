@@ -39,7 +39,7 @@ public record ValidPart(List<SourceFile> files, Map<String, String> leftOut) {
         return new ValidPart(files, leftOut);
     }
 
-    /** Releases up to {@code b213ac10} took the end of {@code '2024-03-05-05:00'} for a zone. A space keeps that meaning. */
+    /** Releases up to 0.4 took the end of {@code '2024-03-05-05:00'} for a zone. A space keeps that meaning. */
     private static List<SourceFile> withZonesSetApart(List<SourceFile> files, GraphReader reader) {
         for (Mistake mistake : reader.mistakesIn(files)) {
             String text = mistake.file().text();

@@ -9,7 +9,7 @@ import java.util.UUID;
 /**
  * What shows which cluster an old folder is of. Two clusters that were started with the same commands differ only in this.
  *
- * @param tokens those of its founding. One that {@code 40f579d} founded has none, unless it was named later, a node at a time
+ * @param tokens those of its founding. One that 0.2 founded has none, unless it was named later, a node at a time
  * @param graph only for such a cluster: a hash of the id that its first migration drew
  */
 public record Provenance(Set<String> tokens, Optional<String> graph) {

@@ -6,7 +6,7 @@ import java.util.Set;
 /**
  * What nodes compare to show that their folders are of one cluster, and to choose a log.
  *
- * @param founding the random tokens that name the cluster. Two of its nodes have one in common. A cluster that {@code 40f579d}
+ * @param founding the random tokens that name the cluster. Two of its nodes have one in common. A cluster that 0.2
  *     founded has none, or ones that start with {@code late-}, which its nodes drew one at a time
  * @param graphId only for such a cluster: the id of the graph that the folder's log or replicas belong to, if anything says
  * @param log absent on a node that never voted

@@ -20,7 +20,7 @@ import java.util.zip.InflaterInputStream;
 
 /**
  * The state machine of the released builds. The log has steps and no outcomes, so only their rules say which steps took effect.
- * These are the rules of {@code 3e0d3305}, which at feature level 1 are those of {@code 40f579d}.
+ * These are the rules of 0.3, which at feature level 1 are those of 0.2.
  */
 final class OldLedger {
     private static final byte COMPRESSED = 1;

@@ -14,7 +14,7 @@ import java.util.Optional;
 public record ReleasedHistory(List<Ended> entries, Map<Long, List<Milepost>> steps) {
     /** {@code edits} is empty unless it went live, and again once later ones have taken up the room. */
     public record Ended(String token, Report report, List<Edit> edits, long atMillis) {
-        /** {@code 40f579d} logged requests that had none. */
+        /** Release 0.2 logged requests that had none. */
         public Ended {
             token = Objects.requireNonNullElse(token, "");
         }

@@ -17,7 +17,7 @@ import java.util.function.Predicate;
  * @param reverted whether the live version came by a revert, so that a second one stays there
  * @param firstFreeNumber no store, accumulator or backfill has had this number, or a higher one
  * @param unfinished those that had begun, in that order, and then the queue
- * @param semantics what the live views were planned and computed by; absent for {@code 40f579d} and at feature level 1
+ * @param semantics what the live views were planned and computed by; absent for 0.2 and at feature level 1
  * @param failedViews the live views that were set aside as too large or for an error, and all that read them
  * @param sources as of the tail's end, by name
  */
@@ -88,7 +88,7 @@ public record ReleasedState(
      * @param inheritsPlans whether some view may still be as other semantics planned it
      */
     public record PlannedBy(int version, Map<String, Long> zones, boolean inheritsPlans) {
-        /** It is 2 for {@code 3e0d3305}, and 0 if the planner did not say. */
+        /** It is 2 for 0.3, and 0 if the planner did not say. */
         public long planner() {
             return zones.getOrDefault("(planner)", 0L);
         }

@@ -48,7 +48,7 @@ public record UnfinishedMigration(
             boolean revert,
             boolean hold,
             long atMillis) {
-        /** {@code 40f579d} logged requests that lacked these. */
+        /** Release 0.2 logged requests that lacked these. */
         public Request {
             token = Objects.requireNonNullElse(token, "");
             author = Objects.requireNonNullElse(author, "");

@@ -1,5 +1,5 @@
 /**
- * Reads the folder of a node of {@code 40f579d} or {@code 3e0d3305}, which is disk format 5, and never writes to it.
+ * Reads the folder of a node of 0.2 or 0.3, which is disk format 5, and never writes to it.
  *
  * <p>Start at {@link dev.shunt.upgrade.released.ReleasedFolder}. The nodes compare their summaries to pick one
  * log, and a replay of that gives a {@link dev.shunt.upgrade.released.ReleasedState}.

@@ -20,7 +20,7 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /**
- * Replays logs that the ledger of {@code 3e0d3305} applied, in the seeded simulation or under random writes and loads. Each ends in a
+ * Replays logs that the ledger of 0.3 applied, in the seeded simulation or under random writes and loads. Each ends in a
  * step or a state that the fixtures lack. A file has a line on that ledger's last state, and then each entry's term, whether it took
  * effect, its length and its bytes.
  */
