@@ -29,6 +29,8 @@
     <fileSet>
       <directory>${project.build.directory}/lib</directory>
       <outputDirectory>lib</outputDirectory>
+      <!-- Only a conversion needs it, so scripts/release puts it beside the archive. -->
+      <excludes><exclude>rocksdbjni-*.jar</exclude></excludes>
     </fileSet>
   </fileSets>
 </assembly>

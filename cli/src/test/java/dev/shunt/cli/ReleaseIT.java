@@ -7,14 +7,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.NodeLogs;
 import dev.shunt.testing.Ports;
+import dev.shunt.testing.ReleaseFixture;
+import dev.shunt.upgrade.FixtureChecks;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.sql.DriverManager;
+import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -25,17 +30,22 @@ class ReleaseIT {
     @TempDir
     private Path folder;
 
-    @Test
-    void theArchiveRunsWithoutMavenOrSourcesWritesNothingIntoItselfAndRefusesOtherFormats() throws IOException {
+    @BeforeEach
+    void unpackTheArchive() throws IOException {
         succeed(
                 "sh",
                 "-c",
                 "mvn -B -q -N assembly:single && tar -xzf target/shunt-*.tar.gz --strip-components=1 -C \"$0\"",
                 Files.createDirectory(folder.resolve("release")).toString());
+    }
+
+    @Test
+    void theArchiveRunsWithoutMavenOrSourcesWritesNothingIntoItselfAndRefusesOtherFormats() throws IOException {
         Map<Path, Long> unpacked = releaseFiles();
         assertThat(unpacked.keySet())
                 .noneMatch(file -> file.endsWith("pom.xml") || file.toString().endsWith(".java"));
         String shunt = folder.resolve("release/shunt").toString();
+        assertThat(run(shunt, "--version").out()).startsWith("shunt " + newestInTheChangelog() + ".");
         String data = folder.resolve("data").toString();
         String port = Integer.toString(Ports.reserve(1));
         String[] up = {shunt, "up", "--dir", data, "--nodes", "1", "--port", port, "--memory", "1g"};
@@ -65,6 +75,48 @@ class ReleaseIT {
             run(shunt, "down", "--dir", data);
         }
         assertThat(releaseFiles()).isEqualTo(unpacked);
+    }
+
+    @Test
+    void aConversionChangesNothingUntilRocksDbHasBeenAdded() throws IOException, SQLException {
+        Path shunt = folder.resolve("release/shunt");
+        ReleaseFixture fixture = ReleaseFixture.OF_3E0D3305;
+        try (var cluster = LocalCluster.unpack(fixture, folder)) {
+            Path data = cluster.folderOf(0).getParent();
+            Map<Path, Long> before = nodesFiles(data);
+
+            assertThatThrownBy(() -> cluster.up(shunt))
+                    .hasMessageContaining("Copy rocksdbjni-*.jar into the release's folder lib");
+            succeed(shunt.toString(), "down", "--dir", data.toString());
+            assertThat(nodesFiles(data)).isNotEmpty().isEqualTo(before);
+
+            succeed(
+                    "sh",
+                    "-c",
+                    "cp target/lib/rocksdbjni-*.jar \"$0\"",
+                    folder.resolve("release/lib").toString());
+            cluster.up(shunt);
+            new FixtureChecks(cluster, fixture.expected()).contents(Files.createDirectory(folder.resolve("scratch")));
+        }
+    }
+
+    private static String newestInTheChangelog() throws IOException {
+        return Files.readAllLines(Path.of("CHANGELOG.md")).stream()
+                .filter(line -> line.startsWith("## "))
+                .findFirst()
+                .orElseThrow()
+                .substring("## ".length());
+    }
+
+    /** With the time of each, and without those that any start writes. */
+    private static Map<Path, Long> nodesFiles(Path data) throws IOException {
+        try (Stream<Path> files = Files.walk(data)) {
+            return files.filter(Files::isRegularFile)
+                    .filter(file -> !Set.of("cluster.json", "node.log", "lock", "pid")
+                            .contains(file.getFileName().toString()))
+                    .collect(
+                            Collectors.toMap(file -> file, file -> file.toFile().lastModified()));
+        }
     }
 
     /** With the time of each, as the permissions would not stop root. */

@@ -29,12 +29,12 @@ import java.util.List;
 import java.util.Map;
 
 /** Compares a running cluster with what a {@link ReleaseFixture} must hold. */
-record FixtureChecks(LocalCluster cluster, ReleaseFixture.Expected expected) {
+public record FixtureChecks(LocalCluster cluster, ReleaseFixture.Expected expected) {
     private static final String CATCHING_UP = "55000";
     private static final ObjectMapper JSON = new ObjectMapper();
 
     /** What both a folder and a backup keep. {@code scratch} is an empty folder. */
-    void contents(Path scratch) throws IOException, SQLException {
+    public void contents(Path scratch) throws IOException, SQLException {
         awaitChecksums(expected.tables());
         awaitChecksums(expected.views());
         users();

@@ -17,7 +17,7 @@ public enum ReleaseFixture {
     /** Only a backup. */
     OF_165E749("165e749"),
     OF_40F579D("40f579d"),
-    /** 40f579d founded it, and nobody ran {@code upgrade --finish}. */
+    /** Release 0.2 founded it, and nobody ran {@code upgrade --finish}. */
     OF_3E0D3305_AT_LEVEL_1("3e0d3305-level-1"),
     OF_3E0D3305("3e0d3305"),
     /** Its folders open as they are, at feature level 4. */
@@ -67,7 +67,7 @@ public enum ReleaseFixture {
         return folder().resolve("backup");
     }
 
-    /** Of {@code backup --files}, which b213ac10 was the first to have. */
+    /** Of {@code backup --files}, which 0.4 was the first to have. */
     public Path fileBackup() {
         return folder().resolve("file-backup");
     }

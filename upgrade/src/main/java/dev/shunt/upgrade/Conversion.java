@@ -36,6 +36,7 @@ public final class Conversion implements Importer {
                 folder.settle();
                 return Optional.empty();
             }
+            requireRocksDb();
             folder.requireStagingToBeOurs();
             FolderSummary summary = old.get().summary();
             Provenance provenance =
@@ -72,6 +73,14 @@ public final class Conversion implements Importer {
                 return Optional.empty();
             }
             throw unreadable;
+        }
+    }
+
+    /** It is over half the size of all libraries, and serves only to read these folders, so the archive leaves it out. */
+    private static void requireRocksDb() throws Unconvertible {
+        if (Conversion.class.getResource("/org/rocksdb/RocksDB.class") == null) {
+            throw new Unconvertible("that needs RocksDB, which is shipped beside the release's archive."
+                    + " Copy rocksdbjni-*.jar into the release's folder lib on every node, and start them again");
         }
     }
 
