@@ -8,6 +8,7 @@ with PostgreSQL's. `shunt bench` plays the same kind of workload. Older entries 
 
 To see why Shunt is as it is, start with [one log](one-log-for-all-writes.md), [one barrier](one-barrier-for-all-views.md),
 [computing on read](computing-on-read.md), [the normal form](normal-form.md) and [what we took from others](what-we-took-from-peers.md).
+Entries name releases by their commits, which [the changelog](../CHANGELOG.md) maps to their numbers.
 The rest are by subject. An entry that later work has overtaken says so under its title.
 
 ## Testing and measuring
@@ -192,6 +193,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [The console: laid out on the node, and watched without the log](console.md)
 - [A new user's trial: what was awkward, and what was mended](a-new-users-trial.md)
 - [Converting the folders of released builds](converting-released-folders.md)
+- [Numbering the releases, and shipping RocksDB apart](what-a-release-is.md)
 - [Reading released folders](reading-released-folders.md)
 - [Deleting what kept old builds running](deleting-old-levels.md)
 - [Shards share a few sets of nodes](copysets.md)

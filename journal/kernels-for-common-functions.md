@@ -1,8 +1,8 @@
 # Kernels for the common functions
 
 ## The problem
-`ROUND`, `CEIL`, `GREATEST`, `NULLIF` and decimal division had no kernel, so a price formula cost as much in batches as row by row: 250 against 260 ns in the
-owner's prototype. Three more gaps showed on reading the code:
+`ROUND`, `CEIL`, `GREATEST`, `NULLIF` and decimal division had no kernel, so a price formula cost as much in batches as row by row: 250 against 260 ns in a
+prototype. Three more gaps showed on reading the code:
 
 - A view's check, `FAILURE_OF(formula)`, ran the row evaluator on every row, however fast the formula itself was.
 - `COALESCE(amount, 0)` has the scale 2 in some rows and 0 in others. One long form cannot hold that, so the column became `BigDecimal`s, and so did all that was computed from it.

@@ -769,7 +769,7 @@ The remaining 8 s were not traced. The counts in three views were right afterwar
 - **"Not listed as a rebuild".** An `apply` lost its cluster, and exited with 5. When it was run again the migration had ended, so it printed a plan with no tables.
   For such a command alone, the check now reads the plan of that migration from `history`.
 
-`RebuildAndHoldChecksTest` doctors each condition. The seed, timing and workload are unchanged. A reviewer who had not written the change agreed that both
+`RebuildAndHoldChecksTest` doctors each condition. The seed, timing and workload are unchanged. An independent review (model-run) agreed that both
 checks were wrong, and asked for the conditions on the kind of command and on the `COPY`; a second one, that the `COPY` was committed. One gap is left: the check trusts the phase `refused` in `history`, whose work
 is always empty. A rebuild that began and was then wrongly called refused is found only by a read of a view that it stopped.
 
@@ -831,7 +831,7 @@ Further testers then took each fix and most of its repairs, and found more, many
 | bb799462 | Failed, at a load of 290 on 32 cores: `WrongVouchIT` waited 45 s for `healthy`. All replicas were current, but the node that had just started was called slow in its network. The test is unchanged. [The cause was mended later](bugs/busy-node-called-slow.md#a-node-that-had-just-started-was-called-slow) |
 | ea694be8 | Failed: seed 41 of `viewsThatAreSetAsideAreRightAtTheirPointAndReturnThroughAStorm` |
 
-**Seed 41** rolled a migration back "without cause". We first took that for an error of the simulation's audit, and let the audit allow it. The reviewer of that change showed that
+**Seed 41** rolled a migration back "without cause". We first took that for an error of the simulation's audit, and let the audit allow it. An independent review (model-run) of that change showed that
 [the system was at fault](bugs/buffered-write-ends-a-migration.md). The audit is again as it was, and the seed passes with the fix.
 
 **The referee's failovers at the full rate**, on `parcels` with seed 611, beside the full tests and just after 9420f857: 0 wrong, and the longest lag was 7.4 s. It held 22,445 of the 60,000 changes a second, and so exited with 1.

@@ -1,6 +1,6 @@
 # P9: a heavy write during a backfill rolled the migration back
 
-**Found by** the simulation, and by the reviewer of a change that had wrongly blamed the simulation's audit for it.
+**Found by** the simulation, and by an independent review (model-run) of a change that had wrongly blamed the simulation's audit for it.
 
 **How it showed.** A new view numbers 1.6 million rows. One `INSERT` at their front while it was filling ended the `apply` with exit 4: "a change to one of its partitions needs over 160 MB".
 The same `INSERT` just before the `apply` did no harm.

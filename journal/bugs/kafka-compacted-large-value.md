@@ -42,7 +42,7 @@ share a sixteenth of its heap, and each leaves as much free as it takes.
 
 **A bug of that fix.** Its review found that a source that was behind now held its whole share, and that the test which forbade that had been replaced by a looser one. A source that outgrows its share
 now falls back to 2 MiB until its consumer moves on. `ScoutedRecordsTest.aSourceThatIsBehindKeepsLittle` has its old load and limit again, but on the budget of `--memory 1g`.
-Its reviewer found that this is still **a weaker bound** than the old one: a node of over about 1.3 GB keeps all its 20 MB, and a slow source refills its share. The bound on the whole node takes its place.
+An independent review (model-run) found that this is still **a weaker bound** than the old one: a node of over about 1.3 GB keeps all its 20 MB, and a slow source refills its share. The bound on the whole node takes its place.
 `itKeepsASecondOfABusyTopicAgainOnceItReadsOn` shows the way back. The cost: after a burst beyond its share, a source can miss all but 2 MiB of it to compaction, and not only the excess.
 
 ## A reading from the beginning

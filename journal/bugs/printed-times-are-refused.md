@@ -1,6 +1,6 @@
 # Printed times were refused, and a time of day was taken for a zone (R2, V2-1)
 
-R2 came in a report of the owner's. V2-1 was **found by** an independent test of the core (model-run); `b213ac10` has it too.
+Each was **found by** an independent test (model-run). `b213ac10` has V2-1 too.
 
 **How it showed.** `COPY` gave `22007` for git's `Tue Mar 5 09:15:00 2024 +0100`, and for the times of `date`, browsers and web servers. PostgreSQL reads them all.
 `2024-03-05T14` and `20240305-1430` were stored as midnight.
