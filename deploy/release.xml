@@ -21,6 +21,7 @@
         <include>examples/**</include>
         <include>journal/*.md</include>
         <include>journal/bugs/*.md</include>
+        <include>journal/results/**</include>
         <include>promises/*.md</include>
         <include>referee/*.md</include>
       </includes>

@@ -43,7 +43,7 @@ final class Help {
             text.append('\n').append(topic.heading()).append(":\n");
             for (Class<?> type : topic.commands()) {
                 Command command = type.getAnnotation(Command.class);
-                text.append("  %-13s %s\n"
+                text.append("  %-14s %s\n"
                         .formatted(command.name(), command.description()[0].replaceFirst("[.:]( .*)?$", "")));
             }
         }
