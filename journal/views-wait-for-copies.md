@@ -22,5 +22,22 @@ For the same reason a new view goes ahead when its origin is out of reach or its
 
 A stop refuses a change of a live view, rather than leaving it queued: the edit that mends the source would queue behind it.
 
+## What a reader is told meanwhile
+Those who do not wait left a wrong answer: a read had the rows so far, and only `shunt.views` said so. A sink even sent tombstones for all that its topic had.
+
+A source's record now lists the tables whose first copy could be read whole, and each frontier names the others. A statement that reads one, however indirectly, gets `01U01`.
+An output over one is not stamped, as for a failing view. So a subscriber's first snapshot is whole, and a sink, which cannot pass a warning on, waits.
+
+| Option (judged by reading the code) | Why not |
+|---|---|
+| Refuse or delay the read | A copy can take hours, and people watch a topic fill. `01U01` is how every other stale read is told |
+| Derive it from the position | The log has a copy before readers do, by minutes for a large load. A topic's position does not say that it once reached the end |
+| Mark it in the commit of the last rows | Each frontier would need the record at its own point, which a checkpoint forgets while twins are still read |
+| **A commit of its own, once the rows can be read** | Chosen. The latest record is then right for every later frontier. The warning outlasts the copy by up to a second, but never into `streaming` |
+
+A source that stops between its copy and that commit keeps the warning until it streams. Nothing is told before feature level 6.
+
 ## Tests
+`FirstCopyIT` has reads, a subscriber, a sink, a kill and a reset.
+
 All six tests of `SourceSplitIT` failed before the coordinator looked at the copies.

@@ -1,6 +1,7 @@
 package dev.shunt.admin;
 
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
@@ -52,6 +53,9 @@ public interface SourceHost {
 
     /** For a live table that this source is declared to follow. Does not block. */
     FirstCopy firstCopyOf(String source, StoreId table);
+
+    /** The declared tables of which the log does not say yet that their first copy can be read. Does not block. */
+    List<UncopiedTable> uncopiedTables(Catalog live);
 
     /** Why a source so declared would halt at one of these tables, which it does not follow yet. Blocks while it asks the origin, if it can. */
     Optional<String> obstacleToCopying(String source, SourceSpec spec, List<Catalog.Writable> tables);

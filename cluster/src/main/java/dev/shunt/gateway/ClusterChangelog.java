@@ -4,6 +4,7 @@ import dev.shunt.algebra.Field;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.database.Changelog;
 import dev.shunt.database.SetAside;
+import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
@@ -150,6 +151,7 @@ final class ClusterChangelog implements Changelog {
                 .or(() -> snapshot.setAside(view))
                 .map(group -> "it was set aside because " + group.reason())
                 .or(() -> snapshot.freezeOf(view).map(_ -> "it is being rebuilt"))
+                .or(() -> UncopiedTable.readBy(view, snapshot).map(UncopiedTable::reason))
                 .or(() -> snapshot.failures().stream()
                         .filter(failure -> readable.checks().contains(failure.check()))
                         .findFirst()

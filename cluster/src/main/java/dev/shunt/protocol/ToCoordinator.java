@@ -3,6 +3,7 @@ package dev.shunt.protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.Store;
@@ -113,19 +114,29 @@ public interface ToCoordinator {
             Optional<Interim> interim,
             Optional<Publication> beforeLoad,
             @Since(5) Optional<Map<String, Long>> unreadyHolds,
-            @Since(6) Optional<Set<String>> outdatedViews) {
+            @Since(6) Optional<Set<String>> outdatedViews,
+            @Since(6) Optional<List<UncopiedTable>> uncopiedTables) {
         public Frontier(Publication publication, List<NodeId> leaders) {
-            this(publication, leaders, Optional.empty(), Optional.empty(), Optional.empty(), Optional.empty());
+            this(
+                    publication,
+                    leaders,
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty());
         }
 
         /** For {@link #beforeLoad}, which serves the same holds. */
         public Frontier at(Publication earlier) {
-            return new Frontier(earlier, leaders, Optional.empty(), Optional.empty(), unreadyHolds, outdatedViews);
+            return new Frontier(
+                    earlier, leaders, Optional.empty(), Optional.empty(), unreadyHolds, outdatedViews, uncopiedTables);
         }
 
         /** For the checks of a migration, which read versions that no client does. */
         public Frontier withNoViewOutdated() {
-            return new Frontier(publication, leaders, interim, beforeLoad, unreadyHolds, Optional.empty());
+            return new Frontier(
+                    publication, leaders, interim, beforeLoad, unreadyHolds, Optional.empty(), uncopiedTables);
         }
 
         /** The store from which reads take this one's rows: its twin if it has one. */

@@ -51,6 +51,11 @@ public interface Snapshot extends AutoCloseable {
         return Set.of();
     }
 
+    /** Those of sources that may lack rows at this point. */
+    default List<UncopiedTable> uncopiedTables() {
+        return List.of();
+    }
+
     /** Present if the view answers at an earlier point, for a rebuild or because it was set aside. */
     default Optional<Freeze> freezeOf(String name) {
         return setAside(name)

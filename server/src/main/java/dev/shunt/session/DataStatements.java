@@ -7,6 +7,7 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.UncopiedTable;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.query.QueryRunner;
@@ -490,6 +491,11 @@ final class DataStatements {
                 .filter(snapshot.catalog().relations()::containsKey)
                 .toList();
         FrozenViews.admit(names, snapshot, client);
+        names.forEach(name -> UncopiedTable.readBy(name, snapshot)
+                .ifPresent(table -> client.warn(
+                        SqlState.CATCHING_UP,
+                        "\"%s\" is catching up, and may lack rows".formatted(name)
+                                + (access.seesInputs() ? ": " + table.reason() : ""))));
         if (transaction.hasWrites()) {
             names.stream()
                     .filter(name -> !snapshot.catalog().tables().containsKey(name))

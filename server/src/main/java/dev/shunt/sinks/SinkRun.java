@@ -275,6 +275,9 @@ final class SinkRun {
         do {
             commitIfDue();
             row = changes.next();
+            if (row == null && mark.isEmpty()) {
+                changes.obstacle().ifPresent(why -> runner.show(State.COPYING, "it waits for its view, as " + why));
+            }
         } while (row == null && !runner.isStopped());
         if (row == null) {
             throw Halt.restarting("it was stopped");

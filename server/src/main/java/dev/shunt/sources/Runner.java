@@ -163,11 +163,7 @@ final class Runner {
         if (record.isEmpty() || (now.state() != State.STOPPED && now.state() != State.RETRYING)) {
             return new FirstCopy.Running();
         }
-        boolean isCopied = switch (record.get().spec().kind()) {
-            case POSTGRES -> PostgresReader.hasCopied(record.get(), table.number());
-            case KAFKA -> KafkaReader.hasCopied(record.get(), table.number());
-        };
-        if (isCopied) {
+        if (FirstCopies.isInTheLog(record.get(), table)) {
             return new FirstCopy.Done();
         }
         return now.state() == State.STOPPED

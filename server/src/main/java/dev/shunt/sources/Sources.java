@@ -20,6 +20,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.StoreId;
@@ -215,6 +216,11 @@ public final class Sources implements SourceHost {
         return Optional.ofNullable(runners.get(source))
                 .map(runner -> runner.firstCopyOf(table))
                 .orElseGet(FirstCopy.Running::new);
+    }
+
+    @Override
+    public List<UncopiedTable> uncopiedTables(Catalog live) {
+        return FirstCopies.unfinished(register.records(), live);
     }
 
     @Override

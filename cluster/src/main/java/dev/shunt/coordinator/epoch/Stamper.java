@@ -3,6 +3,7 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.RowFailure;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -43,6 +44,9 @@ final class Stamper {
     /** The grantees of each output after the last epoch. */
     private Map<StoreId, List<String>> readers = Map.of();
 
+    /** The tables that held some output back after the last epoch, or could have. */
+    private List<UncopiedTable> uncopied = List.of();
+
     private ChangePosition position;
     private Duration stampedAt = Duration.ZERO;
     private Duration epochEndedAt = Duration.ZERO;
@@ -66,6 +70,7 @@ final class Stamper {
         position = new ChangePosition(live.number(), work.writes().end().position());
         unchanged.removeIf(output ->
                 reports.stream().anyMatch(report -> report.rowsWritten().containsKey(output)));
+        uncopied = outputs.isEmpty() || !publishable ? List.of() : term.uncopiedTables();
         if (outputs.isEmpty() || !publishable) {
             whole = List.of();
             return;
@@ -74,6 +79,10 @@ final class Stamper {
         Map<StoreId, StoreId> twins = work.twins().map(Twins::byOrigin).orElse(Map.of());
         work.writes().load().ifPresent(load -> behind.addAll(Downstream.of(load.tables(), List.of(live.dataflow()))));
         behind.removeAll(twins.keySet());
+        if (!uncopied.isEmpty()) {
+            behind.addAll(
+                    Downstream.of(uncopied.stream().map(UncopiedTable::store).toList(), List.of(live.dataflow())));
+        }
         work.setAside().all().forEach(group -> behind.addAll(group.stores()));
         work.twins()
                 .map(some -> some.asRead(failures))
@@ -105,7 +114,9 @@ final class Stamper {
     }
 
     boolean wantsAnEpoch() {
-        return !whole.isEmpty() && term.loop().since(epochEndedAt).compareTo(IDLE_INTERVAL) >= 0;
+        // The end of a copy is logged without rows, and so brings no epoch by itself.
+        return (!uncopied.isEmpty() && !uncopied.equals(term.uncopiedTables()))
+                || (!whole.isEmpty() && term.loop().since(epochEndedAt).compareTo(IDLE_INTERVAL) >= 0);
     }
 
     /** The stamp that must come before the checkpoint which is due. The dataflow must be that of the last epoch. */

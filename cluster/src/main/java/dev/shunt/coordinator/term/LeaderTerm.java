@@ -5,6 +5,7 @@ import dev.shunt.admin.SourceHost;
 import dev.shunt.change.Blocker;
 import dev.shunt.codec.Codec;
 import dev.shunt.codec.Feature;
+import dev.shunt.database.UncopiedTable;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Ledger;
@@ -104,6 +105,13 @@ public final class LeaderTerm {
 
     public SinkHost sinks() {
         return surroundings.sinks();
+    }
+
+    /** Of the live version. None until all nodes can tell their readers. */
+    public List<UncopiedTable> uncopiedTables() {
+        return shape().featureLevel() < 6
+                ? List.of()
+                : sources().uncopiedTables(state().journal().live().catalog());
     }
 
     public SourceHost sources() {

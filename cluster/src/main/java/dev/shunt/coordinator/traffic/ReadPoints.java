@@ -3,6 +3,7 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Generation;
@@ -22,6 +23,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * Tells reads where the frontier is. Each answer waits until a majority has confirmed the lead after the question came, as
@@ -110,10 +112,18 @@ public final class ReadPoints {
     }
 
     private void answer(Generation generation) {
+        // Before the frontier, as a table counts as copied only once a frontier has its rows. Asked again below for
+        // tables that a swap has brought meanwhile.
+        List<UncopiedTable> uncopiedBefore = term.uncopiedTables();
         // The log moves on meanwhile. In this order, one of the two is at least as new as any point that was given
         // before.
         Optional<Interim> interim = term.ledger().interim();
         ClusterState state = term.state();
+        Optional<List<UncopiedTable>> uncopied = Optional.of(
+                        Stream.concat(uncopiedBefore.stream(), term.uncopiedTables().stream())
+                                .distinct()
+                                .toList())
+                .filter(tables -> !tables.isEmpty());
         Optional<Frontier> whole = Optional.of(state.published())
                 .filter(published -> isOf(published, generation))
                 .map(published -> new Frontier(
@@ -122,10 +132,11 @@ public final class ReadPoints {
                         Optional.empty(),
                         Optional.empty(),
                         unreadyHolds(published, state),
-                        outdated()));
+                        outdated(),
+                        uncopied));
         Optional<Interim> beyond = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));
-        Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state, generation) : whole;
+        Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state, generation, uncopied) : whole;
         confirmed.removeIf(waiting -> (waiting.question.request.interim() ? latest : whole)
                 .filter(frontier -> frontier.publication().point().covers(waiting.atLeast))
                 .filter(frontier -> frontier.publication().point().covers(generations.servesFrom()))
@@ -134,7 +145,8 @@ public final class ReadPoints {
     }
 
     /** Empty if reads have turned to a later version since; the next epoch will be of that. */
-    private Optional<Frontier> frontierAt(Interim interim, ClusterState state, Generation generation) {
+    private Optional<Frontier> frontierAt(
+            Interim interim, ClusterState state, Generation generation, Optional<List<UncopiedTable>> uncopied) {
         Publication now = withoutEndedHolds(interim.publication(), state);
         Optional<Publication> before = Optional.of(withoutEndedHolds(state.published(), state))
                 .filter(earlier -> isOf(earlier, generation)
@@ -144,7 +156,13 @@ public final class ReadPoints {
                 .filter(_ -> isOf(now, generation)
                         && now.version() >= state.published().version())
                 .map(_ -> new Frontier(
-                        now, generation.leaders(), Optional.of(interim), before, unreadyHolds(now, state), outdated()));
+                        now,
+                        generation.leaders(),
+                        Optional.of(interim),
+                        before,
+                        unreadyHolds(now, state),
+                        outdated(),
+                        uncopied));
     }
 
     private Optional<Set<String>> outdated() {

@@ -119,6 +119,12 @@ public record ChangedTable(Catalog.Writable before, Catalog.Writable after) {
             next.replaceAll((_, id) -> renumbered(id));
             return next;
         });
+        // The old id stays until the next commit, for reads that have not turned to the new version yet.
+        draft.copied = record.copied().map(origins -> {
+            var both = new TreeMap<>(origins);
+            both.putAll(moved(origins, same -> same));
+            return both;
+        });
         draft.revision += draft.finish().equals(record) ? 0 : 1;
         return draft.finish();
     }

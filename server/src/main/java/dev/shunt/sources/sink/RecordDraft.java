@@ -24,6 +24,7 @@ final class RecordDraft {
     Optional<Integer> connectorLevel;
     Optional<Map<String, Integer>> resetTables;
     Optional<Map<String, String>> losses;
+    Optional<Map<Integer, String>> copied;
 
     RecordDraft(SourceRecord record) {
         revision = record.revision();
@@ -44,6 +45,7 @@ final class RecordDraft {
         connectorLevel = record.connectorLevel();
         resetTables = record.resetTables();
         losses = record.losses();
+        copied = record.copied();
     }
 
     SourceRecord finish() {
@@ -65,6 +67,7 @@ final class RecordDraft {
                 inheritance,
                 connectorLevel,
                 resetTables,
-                losses);
+                losses,
+                copied);
     }
 }

@@ -80,13 +80,22 @@ public final class Register {
     /** Without those that have been removed. */
     public Map<String, SourceSpec> declared() {
         var declared = new TreeMap<String, SourceSpec>();
-        for (String name : names()) {
-            read(name)
-                    .record()
-                    .filter(record -> !record.removed())
-                    .ifPresent(record -> declared.put(name, record.spec()));
-        }
+        records().forEach((name, record) -> declared.put(name, record.spec()));
         return declared;
+    }
+
+    /** By name, without those that have been removed. It asks the ledger once. */
+    public Map<String, SourceRecord> records() {
+        var records = new TreeMap<String, SourceRecord>();
+        for (SourceOffset sourceOffset : sourceOffsets.get()) {
+            if (!sourceOffset.name().equals(ExpiryState.NAME)) {
+                entryOf(sourceOffset)
+                        .record()
+                        .filter(record -> !record.removed())
+                        .ifPresent(record -> records.put(sourceOffset.name(), record));
+            }
+        }
+        return records;
     }
 
     public long version(String name) {
@@ -94,9 +103,13 @@ public final class Register {
     }
 
     public Entry read(String name) {
-        SourceOffset sourceOffset = sourceOffset(name);
+        return entryOf(sourceOffset(name));
+    }
+
+    private Entry entryOf(SourceOffset sourceOffset) {
         return parsed.compute(
-                name, (_, last) -> last != null && last.version == sourceOffset.version() ? last : parse(sourceOffset));
+                sourceOffset.name(),
+                (_, last) -> last != null && last.version == sourceOffset.version() ? last : parse(sourceOffset));
     }
 
     private static Entry parse(SourceOffset sourceOffset) {

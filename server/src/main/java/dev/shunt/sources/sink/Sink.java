@@ -679,10 +679,24 @@ public final class Sink implements AutoCloseable {
                                 && target.isOf(live.get(target.name()), asWritten(live.get(target.name()))))) {
             throw Halt.superseded();
         }
-        if (state != State.STREAMING || shown == State.STREAMING || isStreamReadable()) {
+        streamsFrom = streamsFrom.filter(_ -> state == State.STREAMING);
+        if (state != State.STREAMING || shown == State.STREAMING) {
+            shown = state;
+        } else if (isStreamReadable()) {
+            noteCopied();
             shown = state;
         }
         observer.accept(new ReaderActivity(shown, detail, lag, originClock.currentAtMillis(), tables()));
+    }
+
+    /** Until this has been logged, readers are told that the tables may lack rows. What has been added stays as it is. */
+    private void noteCopied() {
+        SourceRecord whole = record().withCopied(targets.values());
+        if (!whole.equals(record())) {
+            try (var nothing = new PendingChanges(database)) {
+                write(whole, nothing);
+            }
+        }
     }
 
     private boolean isStreamReadable() {

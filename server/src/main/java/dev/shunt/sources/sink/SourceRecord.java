@@ -36,6 +36,7 @@ import java.util.stream.Collectors;
  * @param connectorLevel the feature level whose demands the connector has last met
  * @param resetTables while it {@code wasReset}, the tables whose rows that has given up, each with its {@link Target#id}
  * @param losses by a table's name at the origin, why it has lost changes. The source stays stopped until a reset, or until it follows none of those
+ * @param copied by {@link Target#id}, the origin of each table whose first copy could be read whole. It outlasts a reset, as the rows do. An earlier release did not keep it
  */
 public record SourceRecord(
         long revision,
@@ -55,7 +56,8 @@ public record SourceRecord(
         Optional<Inheritance> inheritance,
         @Since(5) Optional<Integer> connectorLevel,
         @Since(5) Optional<Map<String, Integer>> resetTables,
-        @Since(5) Optional<Map<String, String>> losses) {
+        @Since(5) Optional<Map<String, String>> losses,
+        @Since(6) Optional<Map<Integer, String>> copied) {
     /** The field in which each kind of position keeps its tables, by {@link Target#id}. */
     static final String TABLES = "tables";
 
@@ -87,7 +89,8 @@ public record SourceRecord(
                 Optional.empty(),
                 Optional.empty(),
                 Optional.empty(),
-                Optional.empty());
+                Optional.empty(),
+                Optional.of(Map.of()));
     }
 
     public <P> Optional<P> positionAs(Class<P> type) {
@@ -196,7 +199,25 @@ public record SourceRecord(
         draft.columnNames = new HashMap<>(columnNames);
         draft.columnNames.remove(table);
         draft.staleRows = staleRows.map(stale -> stale.withoutTable(table));
+        draft.copied = copiedAmong(id -> id != table);
         return draft.finish();
+    }
+
+    /** For when all that the source has committed to these tables can be read, and equals their origins. */
+    SourceRecord withCopied(Collection<Target> tables) {
+        var draft = new RecordDraft(this);
+        draft.copied = Optional.of(tables.stream()
+                .filter(table -> spec.tables().containsKey(table.name()))
+                .collect(Collectors.toMap(Target::id, table -> spec.tables().get(table.name()))));
+        return draft.finish();
+    }
+
+    private Optional<Map<Integer, String>> copiedAmong(Predicate<Integer> isKept) {
+        return copied.map(all -> {
+            var kept = new TreeMap<>(all);
+            kept.keySet().removeIf(isKept.negate());
+            return kept;
+        });
     }
 
     public SourceRecord withConnectorSettings(Optional<Map<String, String>> checked) {
@@ -249,6 +270,7 @@ public record SourceRecord(
         draft.inexactColumns = inexactColumns.map(byTable -> Target.renumber(byTable, ids));
         draft.connectorSettings = Optional.empty();
         draft.inheritance = inheritance.map(rows -> rows.renumber(ids));
+        draft.copied = copied.map(byTable -> Target.renumber(byTable, ids));
         return draft.finish();
     }
 
@@ -303,6 +325,7 @@ public record SourceRecord(
         draft.wasReset = false;
         draft.resetTables = Optional.empty();
         draft.losses = Optional.empty();
+        draft.copied = copiedAmong(id -> targets.stream().anyMatch(target -> target.id() == id));
         draft.changes += moreChanges;
         draft.rejected += moreRejected;
         draft.columnNames = targets.stream()
