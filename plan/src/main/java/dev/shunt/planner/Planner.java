@@ -13,6 +13,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.clock.ClockedGraph;
 import dev.shunt.planner.form.Identity;
 import dev.shunt.planner.form.PlanningLimit;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.normalize.GraphNormalizer;
 import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
@@ -275,7 +276,7 @@ public final class Planner {
 
     private static Plan withoutStoredClock(Graph written, ClockedGraph graph, Function<Graph, Plan> planning) {
         while (true) {
-            Plan plan = planning.apply(graph.graph());
+            Plan plan = TermLogic.rememberingProofs(() -> planning.apply(graph.graph()));
             Dataflow next = OutputPlanning.preview(plan, written);
             SortedSet<String> readers = graph.storedReaders(next);
             if (readers.isEmpty()) {

@@ -215,12 +215,14 @@ public final class Canonical {
             members.stream().skip(1).forEach(member -> representatives.put(member, members.getFirst()));
         }
         if (!representatives.isEmpty()) {
+            List<Term> implied = conditions.isEmpty()
+                    ? List.of()
+                    : classes.stream()
+                            .map(members -> Terms.present(members.getFirst()))
+                            .toList();
             conditions = take(Substitution.exchanging(representatives)).apply(conditions).stream()
                     .flatMap(condition -> Terms.conjuncts(condition).stream())
-                    .filter(condition -> !representatives.values().stream()
-                            .map(Terms::present)
-                            .toList()
-                            .contains(condition))
+                    .filter(condition -> !implied.contains(condition))
                     .toList();
         }
     }

@@ -75,6 +75,13 @@ public final class Dependencies {
 
     /** Terms that no two of the rows share, if any are known. */
     public static Optional<List<Term>> keyOf(Rows rows) {
+        if (rows.key == null) {
+            rows.key = findKey(rows);
+        }
+        return rows.key;
+    }
+
+    private static Optional<List<Term>> findKey(Rows rows) {
         var key = new ArrayList<Term>();
         for (Instance instance : rows.instances()) {
             instance.key()
@@ -116,16 +123,21 @@ public final class Dependencies {
     /** Whether the term itself is known to be the same, to the last digit, without looking inside it. */
     boolean fixes(Term term) {
         if (term instanceof Term.Leaf leaf) {
-            return rows.classOf(leaf).stream()
-                    .anyMatch(member ->
-                            fixes(member.instance()) || (equal.contains(member) && TermLogic.equalMeansSame(member)));
+            for (Term.Leaf member : rows.classOf(leaf)) {
+                if (fixes(member.instance()) || (equal.contains(member) && TermLogic.equalMeansSame(member))) {
+                    return true;
+                }
+            }
+            return false;
         }
         return given.contains(term) && TermLogic.equalMeansSame(term);
     }
 
     public boolean determines(Term term) {
-        return Derivation.derive(term, part -> fixes(part) ? Optional.of(part) : Optional.empty())
-                .isPresent();
+        return term instanceof Term.Leaf
+                ? fixes(term)
+                : Derivation.derive(term, part -> fixes(part) ? Optional.of(part) : Optional.empty())
+                        .isPresent();
     }
 
     private void close() {
@@ -146,7 +158,12 @@ public final class Dependencies {
     }
 
     private boolean knowsAll(Optional<List<Term.Leaf>> key) {
-        return key.filter(leaves -> leaves.stream().allMatch(this::knowsValue)).isPresent();
+        for (Term.Leaf leaf : key.orElse(List.of())) {
+            if (!knowsValue(leaf)) {
+                return false;
+            }
+        }
+        return key.isPresent();
     }
 
     /** An equality with a constant is not followed, so that a change of filter does not change what is a key. */

@@ -23,16 +23,11 @@ public record Identity(long high, long low, long shape, long fringe, long outlin
     private static final Map<Enum<?>, Identity> TAGS = new ConcurrentHashMap<>();
 
     /** No change of a filter alters this order. */
-    public static final Comparator<Identity> BY_SHAPE = Comparator.comparingLong(Identity::outline)
-            .thenComparingLong(Identity::fringe)
-            .thenComparingLong(Identity::shape);
-
-    private static final Comparator<Identity> ORDER =
-            BY_SHAPE.thenComparingLong(Identity::high).thenComparingLong(Identity::low);
+    public static final Comparator<Identity> BY_SHAPE = Identity::compareShapes;
 
     /** Something that is compared by its identity alone. */
     public interface Bearer {
-        Comparator<Bearer> ORDER = Comparator.comparing(Bearer::id);
+        Comparator<Bearer> ORDER = (one, other) -> one.id().compareTo(other.id());
 
         Identity id();
     }
@@ -118,7 +113,26 @@ public record Identity(long high, long low, long shape, long fringe, long outlin
 
     @Override
     public int compareTo(Identity other) {
-        return ORDER.compare(this, other);
+        int sign = compareShapes(other);
+        sign = sign != 0 ? sign : Long.compare(high, other.high);
+        return sign != 0 ? sign : Long.compare(low, other.low);
+    }
+
+    private int compareShapes(Identity other) {
+        int sign = Long.compare(outline, other.outline);
+        sign = sign != 0 ? sign : Long.compare(fringe, other.fringe);
+        return sign != 0 ? sign : Long.compare(shape, other.shape);
+    }
+
+    // A record's own go through method handles, which are slow until they are compiled, and planning mostly runs cold.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Identity that && high == that.high && compareTo(that) == 0;
+    }
+
+    @Override
+    public int hashCode() {
+        return Long.hashCode(high);
     }
 
     private Identity mixIn(long intoHigh, long intoLow, long intoShape, long intoFringe, long intoOutline) {

@@ -9,15 +9,43 @@ import java.util.OptionalInt;
 import java.util.stream.Stream;
 
 /** One use of an atom within some rows. {@code occurrence} tells the sides of a self-join apart. */
-public record Instance(Atom atom, int occurrence, Identity id) implements Identity.Bearer {
+public final class Instance implements Identity.Bearer {
     public static final Instance SELF = of(new Atom.Self());
+
+    private final Atom atom;
+    private final int occurrence;
+    private final Identity id;
+
+    // Each is null until it is asked for, which every search through a join does. Threads that race find the same.
+    private volatile Optional<List<Term.Leaf>> key;
+    private volatile Optional<List<Term.Leaf>> place;
+    private volatile List<Term.Leaf> anchors;
+
+    private Instance(Atom atom, int occurrence) {
+        this.atom = atom;
+        this.occurrence = occurrence;
+        id = atom.id().and(occurrence);
+    }
 
     public static Instance of(Atom atom) {
         return of(atom, 0);
     }
 
     public static Instance of(Atom atom, int occurrence) {
-        return new Instance(atom, occurrence, atom.id().and(occurrence));
+        return new Instance(atom, occurrence);
+    }
+
+    public Atom atom() {
+        return atom;
+    }
+
+    public int occurrence() {
+        return occurrence;
+    }
+
+    @Override
+    public Identity id() {
+        return id;
     }
 
     public Term.Leaf leaf(Attribute attribute) {
@@ -31,11 +59,21 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
     }
 
     public Optional<List<Term.Leaf>> key() {
-        return atom.key().map(key -> key.stream().map(this::leaf).toList());
+        if (key == null) {
+            key = atom.key().map(own -> own.stream().map(this::leaf).toList());
+        }
+        return key;
     }
 
     /** For rows numbered by ROW_NUMBER, their partition and their number, which are a key too. */
     Optional<List<Term.Leaf>> place() {
+        if (place == null) {
+            place = findPlace();
+        }
+        return place;
+    }
+
+    private Optional<List<Term.Leaf>> findPlace() {
         if (!(atom instanceof Atom.Ranked ranked)
                 || ranked.kind() != RankKind.ROW_NUMBER
                 || ranked.window().isPresent()
@@ -58,11 +96,14 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
 
     /** The leaves of other instances that this one hangs on. */
     public List<Term.Leaf> anchors() {
-        return atom instanceof Atom.Attachment attachment
-                ? Terms.leaves(attachment.condition()).stream()
-                        .filter(leaf -> !leaf.instance().equals(SELF))
-                        .toList()
-                : List.of();
+        if (anchors == null) {
+            anchors = atom instanceof Atom.Attachment attachment
+                    ? Terms.leaves(attachment.condition()).stream()
+                            .filter(leaf -> !leaf.instance().equals(SELF))
+                            .toList()
+                    : List.of();
+        }
+        return anchors;
     }
 
     /** What it shares with the instances from which it is told apart by number. Empty if it needs no number. */
@@ -120,5 +161,10 @@ public record Instance(Atom atom, int occurrence, Identity id) implements Identi
     @Override
     public int hashCode() {
         return id.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return atom + "#" + occurrence;
     }
 }

@@ -32,7 +32,10 @@ public final class RowKeys {
     }
 
     private Optional<List<Term>> keyOf(Rows rows) {
-        return Dependencies.keyOf(rows).or(() -> ofParts(rows));
+        if (rows.keyWithBranches == null) {
+            rows.keyWithBranches = Dependencies.keyOf(rows).or(() -> ofParts(rows));
+        }
+        return rows.keyWithBranches;
     }
 
     private Optional<List<Term>> ofParts(Rows rows) {

@@ -11,15 +11,28 @@ import java.util.Set;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
 
-/**
- * The product of some instances, filtered. Of no instances it is one row. {@link Canonical} builds these.
- *
- * @param classes sets of leaves that are equal. Everywhere else, the first of each stands for the others
- * @param conditions the other conjuncts
- */
-public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List<Term> conditions, Identity id)
-        implements Identity.Bearer {
+/** The product of some instances, filtered. Of no instances it is one row. {@link Canonical} builds these. */
+public final class Rows implements Identity.Bearer {
+    private static final Identity TAG = Identity.of("rows");
+
     public static final Rows UNIT = of(List.of(), List.of(), List.of());
+
+    private final List<Instance> instances;
+    private final List<List<Term.Leaf>> classes;
+    private final List<Term> conditions;
+    private final Identity id;
+
+    // Each is null until it is asked for, which all that lies below these rows may do. Threads that race find the same.
+    private volatile Identity innerId;
+    volatile Optional<List<Term>> key;
+    volatile Optional<List<Term>> keyWithBranches;
+
+    private Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List<Term> conditions, Identity id) {
+        this.instances = instances;
+        this.classes = classes;
+        this.conditions = conditions;
+        this.id = id;
+    }
 
     public static Rows of(Atom atom) {
         return of(List.of(Instance.of(atom)), List.of(), List.of());
@@ -28,7 +41,7 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
     static Rows of(Collection<Instance> instances, List<List<Term.Leaf>> classes, List<Term> conditions) {
         PlanningLimit.step();
         List<Instance> sorted = instances.stream().distinct().sorted(ORDER).toList();
-        Identity product = Identity.of("rows").andInOrder(sorted);
+        Identity product = TAG.andInOrder(sorted);
         Identity joined = product;
         for (List<Term.Leaf> members : classes) {
             joined = joined.andInOrder(members);
@@ -41,17 +54,14 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
     }
 
     private static Identity outline(List<Instance> instances, List<List<Term.Leaf>> classes) {
-        return Identity.of("rows")
-                .andInOrder(instances.stream()
-                        .filter(instance -> instances.size() == 1 || !isLookedUp(instance, classes))
-                        .toList());
+        return TAG.andInOrder(instances.stream()
+                .filter(instance -> instances.size() == 1 || !isLookedUp(instance, classes))
+                .toList());
     }
 
     /** The outline, and the fringe, of the rows of one atom. */
     public static long outlineOfOnly(Identity atom) {
-        return Identity.of("rows")
-                .andInOrder(List.<Identity.Bearer>of(() -> atom.and(0)))
-                .outline();
+        return TAG.andInOrder(List.<Identity.Bearer>of(() -> atom.and(0))).outline();
     }
 
     /** Whether it only hangs on the others, has one row, or is found by its key from columns that refer to it. */
@@ -66,6 +76,25 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
         return classes.stream()
                 .anyMatch(members ->
                         members.indexOf(key) > 0 && members.getFirst().keyRank() < Math.max(1, key.keyRank()));
+    }
+
+    public List<Instance> instances() {
+        return instances;
+    }
+
+    /** Sets of leaves that are equal. Everywhere else, the first of each stands for the others. */
+    public List<List<Term.Leaf>> classes() {
+        return classes;
+    }
+
+    /** The other conjuncts. */
+    public List<Term> conditions() {
+        return conditions;
+    }
+
+    @Override
+    public Identity id() {
+        return id;
     }
 
     public List<Term> conjuncts() {
@@ -130,8 +159,16 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
 
     /** The identity of the joins that decide which rows there are: all but the lookups, and without the conditions. */
     public Identity innerId() {
-        return of(instances.stream().filter(instance -> !instance.isLookup()).toList(), classes, List.of())
-                .id();
+        if (innerId == null) {
+            innerId = of(
+                            instances.stream()
+                                    .filter(instance -> !instance.isLookup())
+                                    .toList(),
+                            classes,
+                            List.of())
+                    .id;
+        }
+        return innerId;
     }
 
     /** The conditions that {@code wider} does not have. */
@@ -165,5 +202,20 @@ public record Rows(List<Instance> instances, List<List<Term.Leaf>> classes, List
         if (needed.add(instance)) {
             instance.anchors().forEach(anchor -> need(anchor.instance(), needed));
         }
+    }
+
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Rows rows && id.equals(rows.id) && conditions.equals(rows.conditions);
+    }
+
+    @Override
+    public int hashCode() {
+        return id.hashCode();
+    }
+
+    @Override
+    public String toString() {
+        return "Rows" + List.of(instances, classes, conditions);
     }
 }

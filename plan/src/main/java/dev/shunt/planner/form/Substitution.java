@@ -58,25 +58,33 @@ public final class Substitution {
     }
 
     public Instance apply(Instance instance) {
-        Instance result = rewritten.get(instance);
+        Instance result = changesNothing() ? instance : rewritten.get(instance);
         if (result == null) {
             Atom atom = instance.atom() instanceof Atom.Attachment old
                     ? Atom.Attachment.of(old.kind(), old.right(), apply(old.condition()), old.unique())
                     : instance.atom();
-            result = Instance.of(atom, occurrences.getOrDefault(instance, instance.occurrence()));
+            int occurrence = occurrences.getOrDefault(instance, instance.occurrence());
+            result = occurrence == instance.occurrence()
+                            && atom.id().equals(instance.atom().id())
+                    ? instance
+                    : Instance.of(atom, occurrence);
             rewritten.put(instance, result);
         }
         return result;
     }
 
     public Term apply(Term term) {
-        if (occurrences.isEmpty() && leaves.isEmpty()) {
+        if (changesNothing()) {
             return term;
         }
         return Terms.replaceLeaves(term, leaf -> {
             Term.Leaf exchanged = leaves.get(leaf);
             return exchanged != null ? exchanged : leaf.movedTo(apply(leaf.instance()));
         });
+    }
+
+    private boolean changesNothing() {
+        return occurrences.isEmpty() && leaves.isEmpty();
     }
 
     public List<Term> apply(List<Term> terms) {

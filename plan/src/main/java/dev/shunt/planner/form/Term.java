@@ -4,7 +4,6 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Function;
 import dev.shunt.value.Type;
 import java.util.List;
-import java.util.Map;
 import java.util.OptionalInt;
 
 /**
@@ -76,9 +75,6 @@ public sealed interface Term extends Identity.Bearer {
         List<Leaf> leaves;
         Boolean neverNull;
         OptionalInt scale;
-
-        /** By the identity of a premise, whether it implies this. */
-        volatile Map<Identity, Boolean> followsFrom;
 
         public Call(Function function, List<Term> arguments, Type type, int size, Identity id) {
             this.function = function;

@@ -9,16 +9,20 @@ import dev.shunt.planner.form.Term.Leaf;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
 import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Supplier;
 
 /** Puts questions about terms to {@code expression.logic}, which knows only numbered columns. */
 public final class TermLogic {
     /** Trying each conjunct against more than this many on the same leaves takes long, and seldom finds anything. */
     private static final int MOST_PREMISES = 12;
+
+    /** By the identity of a conclusion and its premises. */
+    private static final ScopedValue<Map<Identity, Boolean>> IMPLICATIONS = ScopedValue.newInstance();
 
     private final List<Leaf> leaves;
 
@@ -142,17 +146,20 @@ public final class TermLogic {
         return List.copyOf(kept);
     }
 
-    /** Each part of a join that a layout tries has many of the whole's conjuncts, and asks the same of them. */
     private static boolean follows(Term conjunct, List<Term> premises) {
-        if (!(conjunct instanceof Term.Call call)) {
-            return implies(Terms.and(premises), conjunct);
-        }
-        Map<Identity, Boolean> known = call.followsFrom;
-        if (known == null) {
-            known = new ConcurrentHashMap<>(2);
-            call.followsFrom = known;
-        }
-        return known.computeIfAbsent(
-                Identity.of(Function.AND).andInOrder(premises), _ -> implies(Terms.and(premises), conjunct));
+        return IMPLICATIONS.isBound()
+                ? IMPLICATIONS
+                        .get()
+                        .computeIfAbsent(
+                                conjunct.id().andInOrder(premises), _ -> implies(Terms.and(premises), conjunct))
+                : implies(Terms.and(premises), conjunct);
+    }
+
+    /**
+     * Each part of a join that a layout tries has many of the whole's conjuncts, and asks the same of them. The answers are kept for one plan
+     * only, since an identity does not say what type a table's column has.
+     */
+    public static <T> T rememberingProofs(Supplier<T> planning) {
+        return ScopedValue.where(IMPLICATIONS, new HashMap<>()).call(planning::get);
     }
 }

@@ -79,6 +79,7 @@ final class JoinOrder {
     private final Map<Instance, Split> endings = new HashMap<>();
 
     private final Map<Set<Instance>, Split> innerSplits = new HashMap<>();
+    private final Map<Set<Instance>, Operand> operands = new HashMap<>();
     private List<Ending> otherEndings;
 
     JoinOrder(Rows rows, LayoutContext context) {
@@ -282,13 +283,18 @@ final class JoinOrder {
     private Operand leftOfSplit(Set<Instance> side) {
         PlanningLimit.keep(
                 BYTES_OF_A_PART * (rows.instances().size() + rows.conditions().size()));
-        return Operand.part(rows, side);
+        return part(side);
+    }
+
+    /** Each cut is tried both ways round. */
+    private Operand part(Set<Instance> side) {
+        return operands.computeIfAbsent(side, _ -> Operand.part(rows, side));
     }
 
     private Split split(Set<Instance> first, Set<Instance> second) {
         return innerSplits.computeIfAbsent(first, _ -> {
             Operand left = leftOfSplit(first);
-            Operand right = Operand.part(rows, second);
+            Operand right = part(second);
             List<Term> shared = rows.classes().stream()
                     .<Term>map(List::getFirst)
                     .filter(leaf -> left.covers(leaf) && right.covers(leaf))

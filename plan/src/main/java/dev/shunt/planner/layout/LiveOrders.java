@@ -45,6 +45,7 @@ final class LiveOrders {
     private final Function<Identity, String> owners;
     private final Function<Atom.Ranked, Optional<WindowLayer>> layers;
     private final Map<Identity, Sources> sources = new HashMap<>();
+    private final Map<List<Instance>, Sources> sourcesOfJoins = new HashMap<>();
 
     /**
      * @param owners gives the view for which groups or a ranking are kept
@@ -272,10 +273,15 @@ final class LiveOrders {
     }
 
     private Sources sourcesOf(Collection<Instance> instances) {
-        return instances.stream()
-                .sorted(Identity.Bearer.ORDER)
-                .map(instance -> sourcesOf(instance.atom()))
-                .reduce(Sources.NONE, Sources::joinedWith);
+        var sorted = new ArrayList<>(instances);
+        sorted.sort(Identity.Bearer.ORDER);
+        Sources found = sourcesOfJoins.get(sorted);
+        if (found == null) {
+            found = Sources.joined(
+                    sorted.stream().map(instance -> sourcesOf(instance.atom())).toList());
+            sourcesOfJoins.put(sorted, found);
+        }
+        return found;
     }
 
     private Sources sourcesOf(Atom atom) {

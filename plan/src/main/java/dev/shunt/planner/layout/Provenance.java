@@ -63,7 +63,10 @@ public record Provenance(Set<Origin> origins) {
 
     /** The share of all their origins that both have, from 0 to 1. */
     public double similarity(Provenance other) {
-        long common = origins.stream().filter(other.origins::contains).count();
+        long common = 0;
+        for (Origin origin : origins) {
+            common += other.origins.contains(origin) ? 1 : 0;
+        }
         long all = origins.size() + other.origins.size() - common;
         return all == 0 ? 1 : (double) common / all;
     }

@@ -47,6 +47,9 @@ final class SnowflakeSearch {
     private final Supplier<String> view;
     private final Map<Identity, Boolean> followsClock = new HashMap<>();
 
+    /** By the rows that are being searched and one of their instances, which is tried from each root and host. */
+    private final Map<Identity, Operand> alone = new HashMap<>();
+
     SnowflakeSearch(
             LayoutContext context,
             LookupPolicy policy,
@@ -67,6 +70,7 @@ final class SnowflakeSearch {
 
     /** Where joins are one to one, several instances could be the root. A table is the least likely to be replaced by an edit. */
     Optional<Snowflake> of(Rows rows) {
+        alone.clear();
         return found.computeIfAbsent(
                 rows.id(),
                 _ -> rows.instances().stream()
@@ -188,7 +192,8 @@ final class SnowflakeSearch {
         if (!host.canGive(bindings) || (bindings.isEmpty() && isTiedToOthers(instance, rows))) {
             return Optional.empty();
         }
-        Operand operand = Operand.part(rows, Set.of(instance));
+        Operand operand =
+                alone.computeIfAbsent(rows.id().and(instance.id()), _ -> Operand.part(rows, Set.of(instance)));
         List<Term> key =
                 bindings.stream().map(Binding::own).map(operand.restate()).toList();
         // Only a rank may be fixed by a constant. A filter on any other column may come or go, and is not to move the
@@ -312,17 +317,27 @@ final class SnowflakeSearch {
 
     /** The term with a leaf of the instance in place of each of its own, if each equals one. */
     private static Optional<Term> over(Instance instance, Term term, Rows rows) {
+        if (term instanceof Term.Leaf leaf) {
+            return memberOf(instance, rows.classOf(leaf));
+        }
         var members = new HashMap<Term.Leaf, Term>();
         for (Term.Leaf leaf : Terms.leaves(term)) {
-            Optional<Term.Leaf> member = rows.classOf(leaf).stream()
-                    .filter(each -> each.instance().equals(instance))
-                    .findFirst();
+            Optional<Term> member = memberOf(instance, rows.classOf(leaf));
             if (member.isEmpty()) {
                 return Optional.empty();
             }
             members.put(leaf, member.get());
         }
         return Optional.of(Terms.replaceLeaves(term, members::get));
+    }
+
+    private static Optional<Term> memberOf(Instance instance, List<Term.Leaf> equals) {
+        for (Term.Leaf leaf : equals) {
+            if (leaf.instance().equals(instance)) {
+                return Optional.of(leaf);
+            }
+        }
+        return Optional.empty();
     }
 
     private static boolean isNullWithoutRow(Term term) {

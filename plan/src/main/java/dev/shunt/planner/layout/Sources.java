@@ -2,6 +2,7 @@ package dev.shunt.planner.layout;
 
 import dev.shunt.dataflow.StoreId;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.BinaryOperator;
 
@@ -24,11 +25,15 @@ public record Sources(Map<Source, Double> counts) {
     }
 
     public Sources joinedWith(Sources other) {
-        return merged(other, Double::sum);
+        return joined(List.of(this, other));
+    }
+
+    static Sources joined(List<Sources> parts) {
+        return merged(parts, Double::sum);
     }
 
     public Sources unitedWith(Sources other) {
-        return merged(other, Math::max);
+        return merged(List.of(this, other), Math::max);
     }
 
     /** From 0 to 1, which only equal ones have. Each source weighs the same, however often it is joined. */
@@ -46,13 +51,13 @@ public record Sources(Map<Source, Double> counts) {
         return all == 0 ? 1 : common / all;
     }
 
-    private Sources merged(Sources other, BinaryOperator<Double> both) {
-        if (counts.isEmpty() || other.counts.isEmpty()) {
-            return counts.isEmpty() ? other : this;
+    private static Sources merged(List<Sources> parts, BinaryOperator<Double> both) {
+        if (parts.size() == 1) {
+            return parts.getFirst();
         }
         // In the order of first use, so that sums of doubles come out the same on every node.
-        var all = new LinkedHashMap<>(counts);
-        other.counts.forEach((source, count) -> all.merge(source, count, both));
+        var all = new LinkedHashMap<Source, Double>();
+        parts.forEach(part -> part.counts.forEach((source, count) -> all.merge(source, count, both)));
         return new Sources(all);
     }
 }

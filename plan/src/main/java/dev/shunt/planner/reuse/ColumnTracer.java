@@ -12,6 +12,7 @@ import dev.shunt.planner.wiring.Circuit;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,8 +30,11 @@ final class ColumnTracer {
 
     /** Of what the edges give in one position. */
     Provenance of(List<Edge> edges, int column) {
-        return Provenance.union(
-                edges.stream().map(edge -> of(edge, edge.columns().get(column))).toList());
+        var each = new ArrayList<Provenance>(edges.size());
+        for (Edge edge : edges) {
+            each.add(of(edge, edge.columns().get(column)));
+        }
+        return each.size() == 1 ? each.getFirst() : Provenance.union(each);
     }
 
     Provenance of(Edge edge, Expression value) {

@@ -26,6 +26,7 @@ final class EquatedColumns {
 
     private final Circuit circuit;
     private final ColumnTracer tracer;
+    private final Map<Provenance, Provenance> joined = new HashMap<>();
 
     /** Leads from a column towards the one that stands for all that it equals. Null until it is needed. */
     private Map<Origin, Origin> parents;
@@ -51,7 +52,9 @@ final class EquatedColumns {
                     .filter(edge -> seen.add(edge.input()))
                     .forEach(this::follow);
         }
-        return new Provenance(values.origins().stream().map(this::rootOf).collect(Collectors.toSet()));
+        return joined.computeIfAbsent(
+                values,
+                _ -> new Provenance(values.origins().stream().map(this::rootOf).collect(Collectors.toSet())));
     }
 
     private void follow(Edge edge) {

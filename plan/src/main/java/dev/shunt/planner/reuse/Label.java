@@ -43,10 +43,12 @@ public record Label(
     }
 
     OptionalInt find(Identity content) {
-        return columns.stream()
-                .filter(column -> column.id.equals(content))
-                .mapToInt(Column::number)
-                .findFirst();
+        for (Column column : columns) {
+            if (column.id.equals(content)) {
+                return OptionalInt.of(column.number);
+            }
+        }
+        return OptionalInt.empty();
     }
 
     /** 0 if it does not say what the column holds. */

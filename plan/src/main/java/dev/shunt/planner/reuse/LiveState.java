@@ -59,6 +59,7 @@ public final class LiveState implements Precedent {
     private final Map<String, Set<LiveJoin>> joinsBehindViews = new HashMap<>();
     private final Map<List<StoreId>, List<Store.Derived>> byInput = new HashMap<>();
     private final Map<String, Set<StoreId>> behindViews = new HashMap<>();
+    private final Map<String, List<Part>> partsBehindViews = new HashMap<>();
     private final IdentityHashMap<Catalog.Readable, List<Edge>> edgesOfViews = new IdentityHashMap<>();
 
     private final Map<String, List<StoreId>> inUseByView = new HashMap<>();
@@ -193,13 +194,11 @@ public final class LiveState implements Precedent {
     }
 
     private Stream<List<Edge>> sumsBehind(String view) {
-        List<Catalog.Readable> readables =
-                Stream.ofNullable(catalog.relations().get(view)).toList();
-        return sums(readables, partsBehind(readables));
+        return sums(Stream.ofNullable(catalog.relations().get(view)).toList(), partsBehind(view));
     }
 
     /** The edges of each. */
-    private Stream<List<Edge>> sums(Collection<Catalog.Readable> readables, Set<Part> parts) {
+    private Stream<List<Edge>> sums(Collection<Catalog.Readable> readables, Collection<Part> parts) {
         return Stream.concat(
                 readables.stream().map(this::edgesOf), parts.stream().map(circuit::edgesInto));
     }
@@ -420,9 +419,14 @@ public final class LiveState implements Precedent {
     }
 
     private Set<StoreId> storesBehind(String view) {
-        return partsBehind(Stream.ofNullable(catalog.relations().get(view)).toList()).stream()
-                .map(Part::store)
-                .collect(Collectors.toSet());
+        return partsBehind(view).stream().map(Part::store).collect(Collectors.toSet());
+    }
+
+    private List<Part> partsBehind(String view) {
+        return partsBehindViews.computeIfAbsent(
+                view,
+                _ -> List.copyOf(partsBehind(
+                        Stream.ofNullable(catalog.relations().get(view)).toList())));
     }
 
     private Set<Part> partsBehind(Collection<Catalog.Readable> readables) {

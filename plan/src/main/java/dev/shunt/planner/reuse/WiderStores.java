@@ -4,6 +4,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Port;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -34,7 +35,7 @@ final class WiderStores {
     }
 
     boolean anyIn(Input input) {
-        return !byWider.isEmpty() && input.stores().stream().anyMatch(byWider::containsKey);
+        return !byWider.isEmpty() && !Collections.disjoint(byWider.keySet(), input.stores());
     }
 
     /** For an edge that has been put onto wider stores, and still names the columns of the narrower ones. */

@@ -18,6 +18,9 @@ public final class Circuit {
     private final Map<StoreId, Store> stores = new LinkedHashMap<>();
     private final Map<Part, List<Edge>> edges = new HashMap<>();
 
+    /** What each part's edges read. Every view below it walks through it. */
+    private final Map<Part, List<Part>> feeders = new HashMap<>();
+
     public Circuit copy() {
         var copy = new Circuit();
         copy.stores.putAll(stores);
@@ -26,11 +29,14 @@ public final class Circuit {
     }
 
     public void put(Store store) {
-        stores.put(store.id(), store);
+        if (stores.put(store.id(), store) != null) {
+            feeders.clear();
+        }
     }
 
     public void connect(Part part, List<Edge> inputs) {
         edges.put(part, inputs);
+        feeders.remove(part);
     }
 
     public Collection<Store> stores() {
@@ -88,7 +94,7 @@ public final class Circuit {
         var found = new LinkedHashSet<>(roots);
         var open = new ArrayDeque<>(found);
         while (!open.isEmpty()) {
-            for (Part part : readBy(edgesInto(open.remove()))) {
+            for (Part part : feeders.computeIfAbsent(open.remove(), fed -> List.copyOf(readBy(edgesInto(fed))))) {
                 if (found.add(part)) {
                     open.add(part);
                 }

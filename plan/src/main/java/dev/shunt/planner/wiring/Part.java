@@ -35,4 +35,15 @@ public record Part(StoreId store, int accumulator) {
                 ? new Part(store.id(), column - groups.keyWidth())
                 : first(store);
     }
+
+    // Written out for the same reason as an identity's.
+    @Override
+    public boolean equals(Object other) {
+        return other instanceof Part part && store.number() == part.store.number() && accumulator == part.accumulator;
+    }
+
+    @Override
+    public int hashCode() {
+        return 31 * store.number() + accumulator;
+    }
 }

@@ -3,7 +3,6 @@ package dev.shunt.expression.logic;
 import dev.shunt.expression.Expression;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.Stream;
 
 /** A two-valued condition on variables that range over ordered values. Negation lives in the atoms. */
 sealed interface Formula {
@@ -89,10 +88,16 @@ sealed interface Formula {
         return flat.size() == 1 ? flat.getFirst() : new Junction(all, flat);
     }
 
-    static Stream<Atom> atoms(Formula formula) {
-        return switch (formula) {
-            case Atom atom -> Stream.of(atom);
-            case Junction junction -> junction.parts().stream().flatMap(Formula::atoms);
-        };
+    static List<Atom> atoms(Formula formula) {
+        var atoms = new ArrayList<Atom>();
+        collect(formula, atoms);
+        return atoms;
+    }
+
+    private static void collect(Formula formula, List<Atom> atoms) {
+        switch (formula) {
+            case Atom atom -> atoms.add(atom);
+            case Junction junction -> junction.parts().forEach(part -> collect(part, atoms));
+        }
     }
 }

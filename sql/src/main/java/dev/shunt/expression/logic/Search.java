@@ -47,8 +47,9 @@ final class Search {
         if (depth > DEEPEST) {
             throw new Effort.Exhausted();
         }
-        Variable variable = Formula.atoms(formula).findFirst().orElseThrow().variable();
-        for (Place place : places(formula, variable)) {
+        List<Atom> atoms = Formula.atoms(formula);
+        Variable variable = atoms.getFirst().variable();
+        for (Place place : places(atoms, variable)) {
             if (satisfiable(assign(formula, variable, place), depth + 1)) {
                 return true;
             }
@@ -57,11 +58,13 @@ final class Search {
         return false;
     }
 
-    private static List<Place> places(Formula formula, Variable variable) {
+    private static List<Place> places(List<Atom> atoms, Variable variable) {
         var bounds = new TreeSet<Object>(Values::compare);
-        Formula.atoms(formula)
-                .filter(atom -> atom.variable().equals(variable))
-                .forEach(atom -> bounds.add(atom.bound()));
+        for (Atom atom : atoms) {
+            if (atom.variable().equals(variable)) {
+                bounds.add(atom.bound());
+            }
+        }
         var places = new ArrayList<>(List.of(new Place(bounds.first(), -1)));
         for (Object bound : bounds) {
             places.add(new Place(bound, 0));
@@ -84,12 +87,13 @@ final class Search {
             when atom.variable().equals(variable) ->
                 Formula.of(atom.outcomes().accept(place.compareWith(atom.bound())));
             case Atom other -> other;
-            case Junction(boolean all, List<Formula> parts) ->
-                Formula.join(
-                        all,
-                        parts.stream()
-                                .map(part -> assign(part, variable, place))
-                                .toList());
+            case Junction(boolean all, List<Formula> parts) -> {
+                var assigned = new ArrayList<Formula>(parts.size());
+                for (Formula part : parts) {
+                    assigned.add(assign(part, variable, place));
+                }
+                yield Formula.join(all, assigned);
+            }
         };
     }
 }

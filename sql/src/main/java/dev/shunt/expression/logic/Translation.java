@@ -130,7 +130,7 @@ record Translation(IntPredicate columnNeverNull, Effort effort) {
                     ? is(call.argument(2 * i), true)
                     : isNull(results.get(i)).negate();
             // The guard is used twice, so nested choices double in size.
-            effort.spend((int) Formula.atoms(taken).count());
+            effort.spend(Formula.atoms(taken).size());
             later = Formula.any(Formula.all(taken, property.of(results.get(i))), Formula.all(taken.negate(), later));
         }
         return later;
