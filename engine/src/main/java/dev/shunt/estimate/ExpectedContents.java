@@ -21,7 +21,6 @@ import dev.shunt.estimate.sample.SampledRows;
 import dev.shunt.estimate.sample.StandInResults;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Home;
-import dev.shunt.planner.wiring.Exclusions;
 import dev.shunt.value.Type;
 import java.util.Arrays;
 import java.util.HashMap;
@@ -31,7 +30,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.OptionalDouble;
 import java.util.function.Predicate;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -381,10 +379,8 @@ final class ExpectedContents {
 
     private static Sample ranked(Store.Ranking ranking, Sample rows, double partitions) {
         double shown = Math.min(1, partitions * ranking.limit().orElse(Long.MAX_VALUE) / Math.max(1, rows.size()));
-        UnaryOperator<Object[]> withResults = StandInResults.of(ranking);
-        return new Sample(rows.rows().stream()
-                        .map(row -> new Sample.Row(withResults.apply(row.values()), row.weight(), row.run()))
-                        .toList())
+        List<Object[]> fed = rows.rows().stream().map(Sample.Row::values).toList();
+        return rows.with(StandInResults.of(ranking, fed, rows.size() / Math.max(1, partitions)))
                 .scaled(shown);
     }
 
@@ -441,24 +437,12 @@ final class ExpectedContents {
 
     /** Exclusions have few of the keys, but each for every shard that asks, so their size alone does not tell how few. */
     private OptionalDouble shareOfDemandIn(Source.Lookup lookup) {
-        return lookup.referrers().isPresent()
-                        && scope.store(lookup.side().store()) instanceof Store.Index copy
-                        && !copy.inputs().isEmpty()
-                        && Exclusions.areFedBy(copy.inputs().getFirst().flow())
-                ? OptionalDouble.of(Math.min(
+        return scope.demandOfExclusions(lookup).stream()
+                .mapToDouble(demand -> Math.min(
                         1,
-                        of(copy.id()).size()
-                                / Math.max(
-                                        1,
-                                        of(copy.inputs()
-                                                        .getFirst()
-                                                        .flow()
-                                                        .source()
-                                                        .stores()
-                                                        .findFirst()
-                                                        .orElseThrow())
-                                                .size())))
-                : OptionalDouble.empty();
+                        of(lookup.side().store()).size()
+                                / Math.max(1, of(demand).size())))
+                .findFirst();
     }
 
     private Supply join(Source.Joined joined) {

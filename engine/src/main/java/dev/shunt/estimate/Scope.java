@@ -10,6 +10,7 @@ import dev.shunt.dataflow.StoreInput;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.wiring.Exclusions;
 import dev.shunt.planner.wiring.Stores;
 import dev.shunt.value.Lists;
 import java.util.HashSet;
@@ -113,11 +114,30 @@ public final class Scope {
     public List<StoreId> sampled() {
         Stream<StoreId> read = added.values().stream()
                 .flatMap(List::stream)
-                .flatMap(input -> storesOf(input.flow().source()).stream());
+                .map(input -> input.flow().source())
+                .flatMap(source -> Stream.concat(storesOf(source).stream(), demandsOfExclusionsIn(source)));
         Stream<StoreId> own = Stream.concat(read, added.keySet().stream()).flatMap(store -> holderOf(store).stream());
         return Stream.concat(own, wayBack.stream().flatMap(back -> back.sampled().stream()))
                 .distinct()
                 .toList();
+    }
+
+    private Stream<StoreId> demandsOfExclusionsIn(Source source) {
+        return source instanceof Source.LookedUp lookedUp
+                ? lookedUp.lookups().stream().flatMap(lookup -> demandOfExclusions(lookup).stream())
+                : Stream.empty();
+    }
+
+    /** If the lookup is of exclusions, the store of all the keys of which those are some. */
+    Optional<StoreId> demandOfExclusions(Source.Lookup lookup) {
+        return lookup.referrers().isPresent() && store(lookup.side().store()) instanceof Store.Index copy
+                ? copy.inputs().stream()
+                        .limit(1)
+                        .map(StoreInput::flow)
+                        .filter(Exclusions::areFedBy)
+                        .flatMap(flow -> flow.source().stores())
+                        .findFirst()
+                : Optional.empty();
     }
 
     /** The work of rolling a rebuild back. */

@@ -10,6 +10,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.EpochOutcome;
 import dev.shunt.estimate.sample.Sample;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.wiring.Exclusions;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -23,6 +24,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Estimates from samples, against the rows that the engine then reads and writes. */
@@ -67,6 +69,50 @@ class CostModelTest {
             })
     void rowsAreWithinAFactorOfTwo(String query) {
         assertFits(rig.plan(with(query)));
+    }
+
+    /** The share of the keys that are excluded is of the demand, which no input of the new view reads. */
+    @Test
+    void aViewBelowLiveExclusionsKeepsItsRows() {
+        String joined = "SELECT o.id, o.amount, c.region FROM orders o JOIN customers c ON o.customer = c.id";
+        String totals = "CREATE VIEW totals AS SELECT region, sum(amount) FROM v GROUP BY 1;";
+        rig.migrate(rig.plan(with(joined) + totals));
+        String fewer = with(joined + " WHERE c.tier <> 0") + totals;
+        rig.migrate(rig.plan(fewer));
+        assertThat(rig.live().dataflow().stores())
+                .anyMatch(store -> store instanceof Store.Index index
+                        && Exclusions.areFedBy(index.inputs().getFirst().flow()));
+        rig.glanceOnly();
+
+        assertFits(rig.plan(fewer + "CREATE VIEW w AS SELECT -id AS id, sum(amount) FROM v GROUP BY 1;"));
+    }
+
+    /** A region has 30 orders. */
+    @ParameterizedTest
+    @CsvSource(
+            delimiter = ';',
+            value = {
+                "lead(id) OVER w; -id; n IS NULL",
+                "lag(amount, 12) OVER w; -id; n > 0",
+                "count(*) OVER (PARTITION BY region); -id; n > 1",
+                "count(*) OVER w; -id; n > 1",
+                "sum(amount % 2) OVER w; region, n; TRUE"
+            })
+    void viewsThatTestOrGroupByANewWindowCallKeepTheirRows(String call, String key, String test) {
+        String live = with("SELECT id, lag(amount) OVER (PARTITION BY region ORDER BY id) FROM orders");
+        rig.migrate(rig.plan(live));
+        Plan plan = rig.plan(live + """
+                CREATE VIEW w AS SELECT %s, count(*) FROM (
+                  SELECT id, region, %s AS n FROM orders WINDOW w AS (PARTITION BY region ORDER BY id)) o
+                WHERE %s GROUP BY %1$s;""".formatted(key, call, test));
+
+        long expected = rig.forecast(plan).estimate().rowsWritten();
+
+        long written = rig.migrate(plan).rowsWrittenByStore().values().stream()
+                .mapToLong(Long::longValue)
+                .sum();
+        // A few neighbours have their end more often than a partition does.
+        assertThat(expected).isBetween(written / 2, 6 * written);
     }
 
     @Test

@@ -8,7 +8,6 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToDoubleFunction;
-import java.util.stream.IntStream;
 
 /** Sampled groups, made from samples of what their inputs give. */
 public final class GroupSample {
@@ -59,12 +58,7 @@ public final class GroupSample {
                 }
             }
         }
-        return new Sample(IntStream.range(0, values.size())
-                .mapToObj(row -> new Sample.Row(
-                        values.get(row),
-                        held.rows().get(row).weight(),
-                        held.rows().get(row).run()))
-                .toList());
+        return held.with(values);
     }
 
     private Sample.Row group(List<Sample.Row> rows, double groups) {

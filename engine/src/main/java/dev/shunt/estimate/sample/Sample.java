@@ -13,8 +13,8 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.Iterator;
 import java.util.List;
-import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -44,24 +44,29 @@ public record Sample(List<Row> rows, double size) {
      * several of its stored versions is kept once, with all their weight, or its values would seem to repeat.
      */
     public static Sample of(Store store, Store drawnFrom, List<SampledRows> runs) {
-        UnaryOperator<Object[]> reshaping = drawnFrom instanceof Store.Ranking old
+        Iterator<Object[]> decoded = drawnFrom instanceof Store.Ranking old
                         && store instanceof Store.Ranking next
                         && next.stack().isPresent()
-                ? StandInResults.beyond(old.stack().orElseThrow(), next.stack().get())
-                : row -> reshaped(row, drawnFrom, store);
+                ? StandInResults.beyond(old, next, runs).iterator()
+                : runs.stream()
+                        .flatMap(run -> run.decoded().stream())
+                        .map(row -> reshaped(row, drawnFrom, store))
+                        .toList()
+                        .iterator();
         boolean rowsDiffer = drawnFrom instanceof Store.Table || drawnFrom instanceof Store.Groups;
         var rows = new ArrayList<Row>();
         var places = new HashMap<ByteBuffer, Integer>();
         for (SampledRows run : runs) {
             int first = rows.size();
             for (byte[] row : run.encoded()) {
+                Object[] values = decoded.next();
                 Integer place = rowsDiffer ? places.putIfAbsent(ByteBuffer.wrap(row), rows.size()) : null;
                 if (place != null) {
                     Row same = rows.get(place);
                     rows.set(place, new Row(same.values, same.weight + run.weight(), same.run));
                 } else {
                     rows.add(new Row(
-                            reshaping.apply(RowCodec.decode(row)),
+                            values,
                             run.weight(),
                             run.weight() == 1 || run.encoded().size() > Sampler.NEIGHBOURS ? rows.size() : first));
                 }
@@ -168,6 +173,13 @@ public record Sample(List<Row> rows, double size) {
             }
         }
         return projected;
+    }
+
+    /** The same rows, in their order, with other values. */
+    public Sample with(List<Object[]> values) {
+        return new Sample(IntStream.range(0, rows.size())
+                .mapToObj(row -> new Row(values.get(row), rows.get(row).weight, rows.get(row).run))
+                .toList());
     }
 
     /** The same rows, standing for so many in all. */

@@ -1,5 +1,6 @@
 package dev.shunt.estimate.sample;
 
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Optional;
@@ -27,6 +28,10 @@ public record SampledRows(
     }
 
     /** How many they stand for. */
+    List<Object[]> decoded() {
+        return encoded.stream().map(RowCodec::decode).toList();
+    }
+
     public double rows() {
         return weight * encoded.size();
     }
