@@ -17,3 +17,18 @@ peak of that. It is also exact for migrations that run side by side, whose bytes
 | **Roll it back at nine tenths of the limit** | Chosen. Nothing that is live changes |
 
 At 3 billion rows change 12 [still passed its bound](forty-machines-new-engine.md#the-second-run).
+
+## Two samples that let no row through
+Later, change 09 of `parcels` took 40 MB on forty machines against a bound of 28.5, and one change of `storefront` passed its bound in every run.
+We printed each store's estimate beside its runs, for every change of three examples, in one process. **Wrong guess:** that a glance's small sample was to blame. A close look was worse, so a budget would have been passed too.
+
+| kB, a close look | Estimated | Real | Cause |
+|---|--:|--:|---|
+| `parcels` 09, 3M rows | 2 | 350 | Change 05 leaves exclusions. Their share of the keys is their size over the demand's, and no later change sampled the demand. So every key seemed excluded, also in 06, 08 and 10 |
+| `storefront` 01, 0.5M rows | 0 | 2,328 | A new window call stood for its row alone, so `LEAD(...) IS NULL` held for no row |
+| `storefront` 06 | 1,131 | 9,836 | A new running total was 0 or 1, so groups by it seemed few |
+
+The demand is now sampled, and a stack's new calls are computed over each stop's eight neighbours. A running total starts from a point drawn within its partition.
+At 0.6M rows `parcels` 09 is then 78 against 72, and at 0.3M `storefront` 06 is 8,474 against 6,205. Writers' changes and the 1 MB that every bound has had hidden all this at small sizes.
+
+**Left.** A new `RANK`, or a `ROW_NUMBER` in a store of its own, still stands for 1, so a view of the rows with a higher one is estimated as nearly empty. A patch of a few heavy partitions was up to four times its estimate.

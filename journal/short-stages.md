@@ -31,6 +31,11 @@ That is linear now. One node, one edit, processor seconds on an overloaded machi
 **The goal of 3 s is still missed by far, and planning stands in the way:** 12 to 16 s of one thread there, for an edit that changes 317 to 382 views. The first layout is 45% of that, and is spread thinly over the searches for join orders and lookups.
 Placing is a third, as it is done twice if a fork has no patched reader. Neither can use a second core, since each view's choices depend on all before it.
 
+### Remembering
+The searches asked the same of the same rows again and again: an instance's key, a join's identity, whether a conjunct follows from others, what lies behind a live view. Those are now kept, and the hottest streams are loops, as a sixth of the profile was calls through interfaces.
+Four root edits of the 500 views gave the same transitions, byte for byte. They took 11.4 to 13.9 processor seconds against 20.9 to 25.7, on an overloaded machine and not side by side.
+On 32 quiet cores, planning the 12 changes of `parcels` took 1.72 and 1.92 s against 1.97 and 2.11, and the 14 of `larkspur` 1.89 against 2.07. The profile is now flat: no method of ours has over 3.5%.
+
 ## Not built
 - **Stages inside one epoch,** each starting from its predecessor's result. It would save an empty epoch for each stage: 10 ms on one node, and mostly 40 to 150 on forty machines. It needs a timer in the engine, ids below the epoch's, and a second way to catch up.
 - **The estimate beside the build.** It is about 0.08 s of a small change, and 3 to 9% on forty machines, where close looks took 2 to 12 s. But it chooses between a fork and a second copy, and refuses what would fill a disk. Another plan in mid-flight costs a new generation, of a second or more, and a refusal would become a rollback.
