@@ -16,7 +16,7 @@ class Record:
         self.faults = []  # name, began, ended, the nodes that owe no service meanwhile, and the promises at stake
         self.errors = []  # (time, node, who, SQLSTATE, message)
         self.samples, self.history, self.journals = [], [], {}
-        self.changelog_rereads = {}  # (migration, view) -> (time, rows) for what the view's changelog read again, by the nodes' logs
+        self.side_backfills = {}  # (migration, view) -> what the nodes logged of its changelog's and its checks' backfills
         self.checks = []  # (promises, held, time, words): what is judged on the spot
         self.joined, self.left = {}, {}  # node -> when, for those that were added or drained
         self.feed, self.feed_reads = [], []  # the transactions sent to Kafka, and the reads of their views

@@ -12,28 +12,49 @@ SETTLED_SECONDS = 2  # A step counts as finished once the status has shown it so
 RANGE_SECONDS = 15  # The longest that one step of a scan may take.
 
 
-def changelog_rereads(logs):
-    """For each migration and view, when the coordinator logged that the view's changelog had read rows again, and how many."""
-    rereads = defaultdict(list)
+def side_backfills(logs):
+    """For each migration and view, what the coordinators logged of the backfills of its changelog and its checks, in order.
+
+    Each entry is a time, which backfill it was, and the rows that it read again, or None if it had finished."""
+    entries = defaultdict(list)
     for path in logs:
         with open(path, errors="replace") as log:
-            for at, migration, rows, view in re.findall(
-                    r"^(\S+ \S+) .* migration (\d+) read (\d+) rows again for the changelog of (.*)$", log.read(), re.MULTILINE):
-                rereads[int(migration), view].append((now() - time.time() + datetime.fromisoformat(at).timestamp(), int(rows)))
-    return dict(rereads)
+            for at, migration, rows, backfill, view in re.findall(
+                    r"^(\S+ \S+) .* migration (\d+) (?:read (\d+) rows again for|has filled) the (changelog|check \d+) of (.*)$",
+                    log.read(), re.MULTILINE):
+                entries[int(migration), view].append(
+                    (now() - time.time() + datetime.fromisoformat(at).timestamp(), backfill, int(rows) if rows else None))
+    return {key: sorted(each, key=lambda entry: entry[0]) for key, each in entries.items()}
 
 
-def verdicts(view, seen, rereads):
+def excused_rereads(seen, entries, has_two):
+    """When and how many rows a changelog read again, or a check that had not been finished for SETTLED_SECONDS of one generation.
+
+    A running sum's check gets no such excuse, as redo_limits judges its second backfill."""
+    def lasted(finished_at):
+        generation = next((migration.get("generation") for at, migration in reversed(seen) if at <= finished_at), None)
+        return any(at >= finished_at + SETTLED_SECONDS and migration.get("generation") == generation for at, migration in seen)
+    settled, excused = set(), []
+    for at, backfill, rows in entries:
+        if rows is None:
+            settled |= {backfill} if lasted(at) else set()
+        elif backfill == "changelog" or not (has_two or backfill in settled):
+            excused.append((at, rows))
+    return excused
+
+
+def verdicts(view, seen, side_entries):
     """Whether P6 held, when, and why not, for each loss of the view's work after its backfill was shown finished.
 
-    The status counts a changelog's backfill under its view, though it starts only when the view's has finished. So exactly the rows
-    that it read again, its `rereads`, are not held against the view."""
-    has_two = graph.kind_of(view) == "running"  # The others have one backfill, so nothing of theirs is left to lose.
+    The status counts the backfills of a changelog and of a check under their view, though they can outlast the view's. So exactly
+    the rows that they read again are not held against the view."""
+    has_two = graph.kind_of(view) == "running"  # The others have nothing else that is left to lose.
+    rereads = excused_rereads(seen, side_entries, has_two)
     limits, may_redo, lost_before = redo_limits(view, seen) if has_two else {}, 0, {}
-    since, with_changelog = None, 0
+    since, with_rereads = None, 0
     for place, ((before, earlier), (at, migration)) in enumerate(zip([(0, None)] + seen, seen)):
         may_redo = limits.get(place - 1, may_redo)
-        limit = max(may_redo, with_changelog, lost_before.get(migration.get("generation"), 0))
+        limit = max(may_redo, with_rereads, lost_before.get(migration.get("generation"), 0))
         if since is not None and (work_of(migration, view, "rows_written") == 0
                                   or work_of(migration, view, "rows_redone") > max(limit, work_of(earlier, view, "rows_redone"))):
             saved = work_of(earlier, view, "rows_written", saved_only=True) > 0
@@ -43,7 +64,7 @@ def verdicts(view, seen, rereads):
         elif since is None and is_read_on(migration, view):
             since, lost_before = at, earlier_loss(view, seen[:place + 1]) if has_two else {}
             # The status shows those rows a moment after the log does.
-            with_changelog = work_of(migration, view, "rows_redone") + sum(rows for then, rows in rereads if then > at - SETTLED_SECONDS)
+            with_rereads = work_of(migration, view, "rows_redone") + sum(rows for then, rows in rereads if then > at - SETTLED_SECONDS)
 
 
 def is_read_on(migration, view):

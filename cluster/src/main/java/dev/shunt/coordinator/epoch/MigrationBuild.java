@@ -2,7 +2,6 @@ package dev.shunt.coordinator.epoch;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.RowFailure;
-import dev.shunt.dataflow.Store;
 import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.engine.build.ScanCount;
 import dev.shunt.engine.build.ScanId;
@@ -21,13 +20,9 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** How far one migration's backfills have come in this generation. Others may be building in the same epochs. */
 final class MigrationBuild {
-    private static final Logger LOG = LoggerFactory.getLogger(MigrationBuild.class);
-
     enum Activity {
         /** Some are still to run, and none does. */
         BETWEEN_BACKFILLS,
@@ -46,6 +41,7 @@ final class MigrationBuild {
     private final CommitPoint judgedFrom;
 
     private final LostRows lost;
+    private final SideBackfills sideBackfills;
     private final CatchUps catchUps;
 
     /** The backfills that this generation has seen attached. If one runs again, it is only to catch up. */
@@ -67,7 +63,8 @@ final class MigrationBuild {
 
     MigrationBuild(RunningMigration running, CommitPoint committed, LostRows.Marks marks, CatchUps catchUps) {
         this.catchUps = catchUps;
-        lost = new LostRows(marks, running.progress());
+        sideBackfills = new SideBackfills(running.migration().id(), running.plan());
+        lost = new LostRows(marks, running.progress(), sideBackfills.checks());
         atStart = running;
         backfills = BackfillId.allIn(running.plan().transition());
         fills = running.plan().transition().fills();
@@ -200,47 +197,29 @@ final class MigrationBuild {
                 : Optional.empty();
         obstacle.ifPresent(rollBack);
         var scans = new TreeMap<ScanId, ScanCount>();
-        reports.stream().map(EpochReport::builds).reduce(BuildStatus::and).ifPresent(status -> {
+        Optional<BuildStatus> builds = reports.stream().map(EpochReport::builds).reduce(BuildStatus::and);
+        builds.ifPresent(status -> {
             scans.putAll(status.scans());
             follow(status);
         });
         scans.keySet().removeIf(scan -> !fills.contains(scan.fill()));
         lost.positions(scans);
-        FillProgress progress =
-                progress(justFilled && obstacle.isEmpty(), Map.of(), Map.of()).at(scans);
+        FillProgress progress = progress(justFilled && obstacle.isEmpty(), Map.of(), Map.of(), Map.of())
+                .at(scans);
+        var readAgain = new TreeMap<ScanId, Long>();
         for (EpochReport report : reports) {
             var scanned = new TreeMap<>(report.outcome().rowsScannedByFill());
             scanned.keySet().retainAll(fills);
             Map<Integer, Long> written = report.rowsWrittenFor(
                     atStart.plan().work().values().stream().flatMap(work -> work.stores().stream()));
             countdown.ifPresent(left -> left.count(scanned, written));
-            progress = progress.then(progress(false, scanned, written));
+            Map<ScanId, Long> again = lost.among(scanned);
+            again.forEach((scan, rows) -> readAgain.merge(scan, rows, Long::sum));
+            progress = progress.then(progress(false, scanned, LostRows.byFill(again), written));
         }
-        tellOfChangelogs(progress.rowsRescannedByFill());
+        sideBackfills.readAgain(readAgain);
+        builds.map(BuildStatus::done).ifPresent(sideBackfills::attached);
         return progress;
-    }
-
-    /** A report adds up a view's backfills. Its changelog's runs after the others, and so may lose rows when those have finished. */
-    private void tellOfChangelogs(Map<Integer, Long> rowsRescannedByFill) {
-        if (rowsRescannedByFill.isEmpty()) {
-            return;
-        }
-        for (Store store : atStart.plan().transition().stores()) {
-            if (store instanceof Store.Output output) {
-                long rows = output.inputs().stream()
-                        .flatMapToInt(input -> input.fill().stream())
-                        .distinct()
-                        .mapToLong(fill -> rowsRescannedByFill.getOrDefault(fill, 0L))
-                        .sum();
-                if (rows > 0) {
-                    LOG.info(
-                            "migration {} read {} rows again for the changelog of {}",
-                            migration(),
-                            rows,
-                            output.view());
-                }
-            }
-        }
     }
 
     private void follow(BuildStatus status) {
@@ -253,8 +232,8 @@ final class MigrationBuild {
         catchUps.follow(atStart, activity());
     }
 
-    private FillProgress progress(boolean finished, Map<Integer, Long> scanned, Map<Integer, Long> written) {
-        return new FillProgress(
-                migration(), atStart.isUndoing(), finished, scanned, lost.among(scanned), written, Map.of());
+    private FillProgress progress(
+            boolean finished, Map<Integer, Long> scanned, Map<Integer, Long> again, Map<Integer, Long> written) {
+        return new FillProgress(migration(), atStart.isUndoing(), finished, scanned, again, written, Map.of());
     }
 }

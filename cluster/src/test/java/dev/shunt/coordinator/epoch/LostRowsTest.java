@@ -6,6 +6,7 @@ import dev.shunt.engine.build.ScanCount;
 import dev.shunt.engine.build.ScanId;
 import dev.shunt.ledger.FillProgress;
 import java.util.Map;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 
 class LostRowsTest {
@@ -17,7 +18,7 @@ class LostRowsTest {
     void aBackfillThatBeginsAfterAnotherOfItsFillWasFinishedRedoesNothing() {
         var recorded = new FillProgress(1, false, false, Map.of(FILL, 900L), Map.of(), Map.of(), Map.of())
                 .at(Map.of(FIRST, new ScanCount(0, 900)));
-        var lost = new LostRows(new LostRows.Marks(), recorded);
+        var lost = new LostRows(new LostRows.Marks(), recorded, Set.of());
 
         lost.positions(Map.of(SECOND, new ScanCount(0, 300)));
 
@@ -27,12 +28,39 @@ class LostRowsTest {
     @Test
     void nothingMoreIsRedoneWhenOneOfTwoResumedBackfillsEnds() {
         var both = new ScanCount(0, 120);
-        var lost = new LostRows(new LostRows.Marks(), FillProgress.none(1).at(Map.of(FIRST, both, SECOND, both)));
+        var lost = new LostRows(
+                new LostRows.Marks(), FillProgress.none(1).at(Map.of(FIRST, both, SECOND, both)), Set.of());
 
         lost.positions(Map.of(FIRST, new ScanCount(100, 30), SECOND, new ScanCount(100, 30)));
-        assertThat(lost.among(Map.of(FILL, 60L))).containsEntry(FILL, 40L);
+        assertThat(LostRows.byFill(lost.among(Map.of(FILL, 60L)))).containsEntry(FILL, 40L);
         lost.positions(Map.of(SECOND, new ScanCount(100, 40)));
 
         assertThat(lost.among(Map.of(FILL, 10L))).isEmpty();
+    }
+
+    @Test
+    void aCheckIsChargedOnlyWhatTheOtherBackfillOfItsFillDidNotLose() {
+        LostRows lost = withTheFirstAsACheck(new ScanCount(0, 120), new ScanCount(0, 120));
+
+        lost.positions(Map.of(FIRST, new ScanCount(0, 0), SECOND, new ScanCount(100, 0)));
+
+        assertThat(lost.among(Map.of(FILL, 30L))).isEqualTo(Map.of(SECOND, 20L, FIRST, 10L));
+        assertThat(lost.among(Map.of(FILL, 500L))).isEqualTo(Map.of(FIRST, 110L));
+    }
+
+    @Test
+    void aSharedPassIsChargedToTheCheckOnlyWhereThatHadGoneFurther() {
+        LostRows lost = withTheFirstAsACheck(new ScanCount(0, 130), new ScanCount(0, 120));
+
+        lost.positions(Map.of(FIRST, new ScanCount(0, 0), SECOND, new ScanCount(0, 0)));
+
+        assertThat(lost.among(Map.of(FILL, 500L))).isEqualTo(Map.of(SECOND, 120L, FIRST, 10L));
+    }
+
+    private static LostRows withTheFirstAsACheck(ScanCount first, ScanCount second) {
+        return new LostRows(
+                new LostRows.Marks(),
+                FillProgress.none(1).at(Map.of(FIRST, first, SECOND, second)),
+                Set.of(FIRST.store()));
     }
 }
