@@ -26,9 +26,9 @@ def is_applying(status):
 
 
 class Stage:
-    def __init__(self, harness, seed, isolated, old_launcher=None):
+    def __init__(self, harness, seed, isolated, old_launcher=None, previous_launcher=None):
         self.harness, self.seed, self.isolated, self.chance = harness, seed, isolated, random.Random(seed)
-        self.old_launcher, self.closed = old_launcher, False
+        self.old_launcher, self.previous_launcher, self.closed = old_launcher, previous_launcher, False
         self.misses = []
 
     def open(self, families=ROW_LEVEL, nodes=3, new_fleet=Fleet, views=graph.views, **periods):

@@ -36,6 +36,10 @@ def costly_views(family, version):
         " WHERE amount %", f" WHERE {costly}amount %")
 
 
+def shards_led(status):
+    return [node["shards_led"] for node in status["nodes"]]
+
+
 def borrowers(stage):
     """Followers are killed, paused and cut off while they scan pieces of a weaker node's shards. Then that node is killed."""
     fleet, _, analysts = stage.open(["joined_a", "grouped_a"], new_fleet=UnevenFleet, views=costly_views, a=40)
@@ -62,12 +66,13 @@ def borrowers(stage):
     faults = [("kill a follower", kill), ("pause a follower", pause(8)), ("pause a follower briefly", pause(1.5)),
               ("cut off a follower", cut(fleet.members)), ("cut a follower from the leader", cut([WEAK])), ("kill the leader", kill)]
     for turn, (name, harm) in enumerate(faults):
-        fleet.when(lambda status: status["nodes"][WEAK]["shards_led"] > 0, 60)
+        # A node that the last fault harmed first gets half of its shards back. With so few, the weak one is hardly the last to finish.
+        fleet.when(lambda status: len(set(shards_led(status))) == 1, 60)
         applying = analysts.launch(analysts.draft("patch" if turn == 1 else "green", stage.record.families[turn % 2]), "--retain", "0")
         borrower = fleet.await_borrower(60, applying.is_alive)
         stage.record.exercised["faults during a loan"] += borrower is not None
         if borrower is None:
-            stage.miss(f"{name}: nobody scanned another node's pieces")
+            stage.miss(f"{name}: nobody scanned another node's pieces, and the nodes lead {shards_led(fleet.vitals)} shards")
         else:
             sleep(stage.chance.uniform(0, 0.3))
             node = WEAK if name == "kill the leader" else borrower
