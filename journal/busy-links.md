@@ -62,3 +62,28 @@ A connection of its own for probes would also do. It was not built, as finding d
 - The 40 machines were not run again, and nobody measured their links' rates. Their tunnels take cores, so a link may have carried under a fifth of its best,
   and would then still count as slow. The verdict now logs both rates.
 - A disk that the node's own spills hold up could be blamed in the same way. That has not been seen, and is unchanged.
+
+## When the thin link is the coordinator's own
+**Problem.** The promise check's `slow` had a lag of 14.2 s with the coordinator's link capped at 1 Mbit/s. Nobody called it slow, and an election replaced it after 11 s.
+Capping the coordinator again and again showed that in 1 of 5 caps, and in 4 of 6 with its comparisons logged. At that rate a round trip takes 0.4 to 2 s. Heartbeats still come often enough for Raft, and no connection falls silent.
+
+| Cause, from that log | Fix |
+|---|---|
+| The others' reports waited in the coordinator's link. After 3.5 s they counted as long round trips of **their senders,** and such a peak counts for 10 s. So all looked alike | A coordinator whose own round trips are long concludes nothing from a late report |
+| A verdict needed reports that were asked for after the suspicion. Those took up to 5.3 s | Each report also has its node's latest round trip, which rises two seconds before the median. After 1 s of suspicion, a quick one confirms it |
+| Reads stayed on the old coordinator's shards for 3.5 s more, while its successor awaited its first report | After a failure it waits 1 s. A planned handover, which leaves nothing to replay, keeps the 3.5 s |
+
+**A wrong guess:** that the second needed only a timeout. With 1 s of silence as confirmation, `OneNodeSlowTest` saw the coordinator hand over when all links were equally slow. The report that says so is just as late.
+Letting the followers depose it, as they do [a dead one](early-elections.md), was not built: only the coordinator knows whether its link is thin or busy.
+
+Three nodes shared three cores, at a load of 45 to 125 on 32, where the worst lag without a fault was 5 to 7 s. Each row is one run, with caps of 1 to 8 Mbit/s.
+
+| | Caps | Lags over 10 s | Worst lag, s | Worst wait to write, s |
+|---|--:|--:|--:|--:|
+| Before | 5 | 1 | 13.3 | 7.7 |
+| Before, with the log of comparisons | 6 | 4 | 18.1 | 13.2 |
+| The first two fixes | 6 | 2 | 12.8 | 7.3 |
+| All three | 6 | 1 | 11.7 | 7.3 |
+
+The verdict now comes 3.3 to 4.6 s after the cap. **What is left** is the handover, which goes through the same link and took up to 3.7 s. The one late read was of every row of a view, and began before the verdict.
+The second fix needs feature level 6.

@@ -85,12 +85,17 @@ public final class Canaries implements SpeedGauge {
     }
 
     @Override
+    public long lastRoundTripMicros() {
+        return MICROSECONDS.convert(network.latency());
+    }
+
+    @Override
     public Optional<Capacity> capacity() {
         return capacity.read();
     }
 
     private CompletableFuture<?> echo() {
-        if (MICROSECONDS.convert(network.latency()) > Resource.NETWORK.harmlessMicros() / 2) {
+        if (lastRoundTripMicros() > Resource.NETWORK.harmlessMicros() / 2) {
             echoes.turnToOtherPeers();
         }
         return echoes.begin(isSlowIn(Resource.NETWORK) ? LARGE_ECHO_BYTES : SMALL_BYTES);
@@ -120,7 +125,7 @@ public final class Canaries implements SpeedGauge {
             processor.disregard();
         }
         diskTimes.add(MICROSECONDS.convert(disk.latency()));
-        networkTimes.add(MICROSECONDS.convert(network.latency()));
+        networkTimes.add(lastRoundTripMicros());
         latest = new Latencies(
                 Math.max(timesLessCollections.median(), processorTimes.lowerQuartile()),
                 diskTimes.median(),

@@ -32,6 +32,12 @@ public final class SlowNodes {
     /** When all nodes get busy at once, their canaries show it up to this far apart. */
     private static final Duration CONFIRMATION = Duration.ofMillis(500);
 
+    /**
+     * The reports that would confirm that the coordinator's own link is slow have to come through that link. A round trip becomes the
+     * median in two seconds. So after this much more, the others have told of one that is long too, if a message takes under a second.
+     */
+    private static final Duration LONGEST_WAIT_ON_OWN_LINK = Duration.ofSeconds(1);
+
     /** Neighbours take a virtual machine's processors, and backfills its disk, in bursts that cost less than moving its shards twice. */
     private static final Duration CONFIRMATION_IF_MILD = Duration.ofSeconds(5);
 
@@ -53,6 +59,7 @@ public final class SlowNodes {
         Optional<Duration> wellSince = Optional.empty();
         Optional<Duration> releasedAt = Optional.empty();
         Duration askedAt = Duration.ZERO;
+        Optional<Long> lastRoundTripMicros = Optional.empty();
         Duration slowSince = Duration.ZERO;
         Duration probation = FIRST_PROBATION;
         boolean canHandOver;
@@ -60,6 +67,12 @@ public final class SlowNodes {
 
         /** Whether its disk is slow, and has not been seen to stay so. */
         boolean mayPass;
+
+        boolean wasLastFarQuickerThan(Latencies other) {
+            return lastRoundTripMicros
+                    .filter(micros -> TIMES_THE_OTHERS * micros < other.networkMicros())
+                    .isPresent();
+        }
 
         /** Gives the highest of the recent readings. */
         Latencies peakWith(Reading latest) {
@@ -72,8 +85,18 @@ public final class SlowNodes {
         }
     }
 
+    private final NodeId coordinator;
     private final Map<NodeId, History> histories = new HashMap<>();
     private final SortedMap<NodeId, Resource> slow = new TreeMap<>();
+
+    public SlowNodes(NodeId coordinator) {
+        this.coordinator = coordinator;
+    }
+
+    /** Whether the node's round trips are long, be its link slow or only busy. */
+    public static boolean hasLongRoundTrips(Latencies own) {
+        return own.networkMicros() > harmlessMicros(Resource.NETWORK, own);
+    }
 
     /** The slow nodes, with what makes each so. One that goes down stays in here. */
     public SortedMap<NodeId, Resource> all() {
@@ -117,13 +140,14 @@ public final class SlowNodes {
      *
      * @param slowIn what the node was last told, which counts if that was by an earlier coordinator
      */
-    public void heard(NodeId node, Optional<Resource> slowIn, Duration askedAt) {
+    public void heard(NodeId node, Optional<Resource> slowIn, Duration askedAt, Optional<Long> lastRoundTripMicros) {
         if (!histories.containsKey(node)) {
             histories.put(node, new History());
             slowIn.ifPresent(resource -> mark(node, resource, askedAt));
             histories.get(node).mayPass = false;
         }
         histories.get(node).askedAt = askedAt;
+        histories.get(node).lastRoundTripMicros = lastRoundTripMicros;
     }
 
     /** {@code up} has the latest report of each node that answers, and so has been {@link #heard}. */
@@ -157,10 +181,15 @@ public final class SlowNodes {
                 worst.filter(resource -> canHandOver(resource, own, others)).isPresent();
         boolean mild = worst.filter(resource -> isMild(resource, own, others)).isPresent();
         Duration confirmation = mild ? CONFIRMATION_IF_MILD : CONFIRMATION;
+        boolean cannotWait = node.equals(coordinator)
+                && worst.equals(Optional.of(Resource.NETWORK))
+                && hasLasted(history.suspectSince, LONGEST_WAIT_ON_OWN_LINK, now);
         // Older reports may be from before the others got busy too.
         long confirmations = peaks.keySet().stream()
-                .filter(other -> !other.equals(node)
-                        && hasLasted(history.suspectSince, confirmation, histories.get(other).askedAt))
+                .filter(other -> !other.equals(node))
+                .map(histories::get)
+                .filter(other -> hasLasted(history.suspectSince, confirmation, other.askedAt)
+                        || (cannotWait && other.wasLastFarQuickerThan(own)))
                 .count();
         if (2 * confirmations > others.size()) {
             Resource resource = worst.orElseThrow();

@@ -198,7 +198,8 @@ public interface ToWorker {
             @Since(Lease.LEVEL) Optional<Long> wallMillis,
             @Since(5) Optional<List<Long>> lockHolders,
             @Since(6) Optional<Long> backfillBytes,
-            @Since(EpochWork.LEVEL) Optional<EpochWork> work) {}
+            @Since(EpochWork.LEVEL) Optional<EpochWork> work,
+            @Since(6) Optional<Long> lastRoundTripMicros) {}
 
     /** It concerns only the gateway, as the node counts as down in all other respects. */
     record RelayedProbe(NodeId coordinator, NodeId to, Probe probe) {

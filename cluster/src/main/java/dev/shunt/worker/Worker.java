@@ -239,7 +239,8 @@ public final class Worker {
                 probe.clockNanos().map(_ -> threads.loop().wallMillis()),
                 readers.lockHolders(),
                 Optional.of(replicas.backfillBytes()).filter(_ -> readers.featureLevel() >= 6),
-                run.flatMap(GenerationRun::workSoFar));
+                run.flatMap(GenerationRun::workSoFar),
+                Optional.of(speed.lastRoundTripMicros()).filter(_ -> readers.featureLevel() >= 6));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

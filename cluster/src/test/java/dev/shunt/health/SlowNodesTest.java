@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class SlowNodesTest {
     private static final NodeId FIRST = new NodeId(0);
 
-    private final SlowNodes nodes = new SlowNodes();
+    private final SlowNodes nodes = new SlowNodes(FIRST);
     private Duration now = Duration.ZERO;
 
     @Test
@@ -104,11 +104,11 @@ class SlowNodesTest {
 
     @Test
     void aNewCoordinatorGoesOnWithTheProbation() {
-        nodes.heard(FIRST, Optional.of(Resource.NETWORK), now);
+        nodes.heard(FIRST, Optional.of(Resource.NETWORK), now, Optional.empty());
         flushesTake(9, 1, 1, 1);
         assertThat(nodes.all()).isEqualTo(Map.of(FIRST, Resource.NETWORK));
         flushesTake(2, 1, 1, 1);
-        nodes.heard(FIRST, Optional.of(Resource.NETWORK), now);
+        nodes.heard(FIRST, Optional.of(Resource.NETWORK), now, Optional.empty());
         assertThat(nodes.all()).isEmpty();
     }
 
@@ -168,7 +168,7 @@ class SlowNodesTest {
         }
         for (int step = 0; step < 10 * forSeconds; step++) {
             now = now.plusMillis(100);
-            up.keySet().forEach(node -> nodes.heard(node, Optional.empty(), now));
+            up.keySet().forEach(node -> nodes.heard(node, Optional.empty(), now, Optional.empty()));
             nodes.review(up, now);
         }
     }

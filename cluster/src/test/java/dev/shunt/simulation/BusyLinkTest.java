@@ -36,6 +36,7 @@ class BusyLinkTest implements Observer {
             new Rehearsal(Long.getLong("simulation.seed", 1), Setup.steady().withNodes(7), Definition.PLAIN);
     private final SimulatedCluster cluster = rehearsal.cluster;
     private final Set<NodeId> calledSlow = new TreeSet<>();
+    private final Set<NodeId> relieved = new TreeSet<>();
     private final NodeId coordinator = cluster.log.leader().orElseThrow();
     private final NodeId follower = rehearsal.shardLeaderOtherThan(coordinator);
     private final long generation = cluster.state().generation().number();
@@ -55,6 +56,9 @@ class BusyLinkTest implements Observer {
     public void handling(NodeProcess process, Object request, CompletableFuture<?> reply) {
         if (request instanceof ToWorker.Probe probe && probe.slowIn().isPresent()) {
             calledSlow.add(process.node());
+        }
+        if (request instanceof ToWorker.Probe probe) {
+            relieved.addAll(probe.relieved());
         }
     }
 
@@ -165,6 +169,35 @@ class BusyLinkTest implements Observer {
 
         assertThat(cluster.state().generation().leaders()).doesNotContain(follower);
         assertThat(calledSlow).isSubsetOf(follower);
+    }
+
+    /** The others' reports wait in that link too, and so come late and seem overdue. */
+    @ParameterizedTest
+    @ValueSource(ints = {100, 250, 500, 1_000, 1_400})
+    void aCoordinatorWhoseLinkHoldsUpAllReportsHandsOverWithinFiveSeconds(int millisEachWay) {
+        cluster.network.delay(coordinator, ofMillis(millisEachWay));
+        rehearsal.world.runFor(ofSeconds(5));
+
+        assertThat(cluster.log.leader().orElseThrow()).isNotEqualTo(coordinator);
+        rehearsal.world.runFor(ofSeconds(20));
+        assertThat(calledSlow).containsExactly(coordinator);
+        assertThat(cluster.state().generation().leaders()).doesNotContain(coordinator);
+    }
+
+    @Test
+    void readsDoNotWaitForItsFirstReportToItsSuccessor() {
+        cluster.network.delay(coordinator, ofMillis(1_400));
+        rehearsal.world.runUntil(
+                "a successor",
+                ofSeconds(10),
+                () -> cluster.log
+                        .leader()
+                        .filter(leader -> !leader.equals(coordinator))
+                        .isPresent());
+
+        rehearsal.world.runFor(ofMillis(1_500));
+
+        assertThat(relieved).containsExactly(coordinator);
     }
 
     /** The slow link sets everybody's pace, so it carries more than any other ever has. */

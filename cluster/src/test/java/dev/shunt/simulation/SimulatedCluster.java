@@ -310,6 +310,11 @@ final class SimulatedCluster implements Observer {
             }
 
             @Override
+            public long lastRoundTripMicros() {
+                return hasCanaries ? canaries.get(process).lastRoundTripMicros() : 0;
+            }
+
+            @Override
             public Optional<Capacity> capacity() {
                 return Optional.ofNullable(capacities.get(process.node()));
             }

@@ -205,7 +205,7 @@ public final class Prober {
     private SortedSet<NodeId> relieved() {
         var relieved = new TreeSet<>(term.shape().nodes());
         relieved.removeIf(
-                node -> (!roster.isSlow(node) && (roster.reports().containsKey(node) || roster.awaitsFirstReport(node)))
+                node -> (!roster.isSlow(node) && (roster.reports().containsKey(node) || roster.isWorthWaitingFor(node)))
                         || term.state().generation().leaders().contains(node));
         return relieved;
     }

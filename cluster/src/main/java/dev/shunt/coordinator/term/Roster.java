@@ -60,6 +60,10 @@ public final class Roster {
 
     private final LeaderTerm term;
     private final Duration startedAt;
+
+    /** A coordinator that hands over as planned leaves nothing to replay. */
+    private final boolean followsAFailure;
+
     private final SortedMap<NodeId, Report> up = new TreeMap<>();
     private final Map<NodeId, Duration> lastHeard = new HashMap<>();
     private final Map<NodeId, Duration> lastAsked = new HashMap<>();
@@ -74,7 +78,7 @@ public final class Roster {
 
     private final Map<NodeId, Told> told = new HashMap<>();
     private final DiskReservations reservations = new DiskReservations();
-    private final SlowNodes slow = new SlowNodes();
+    private final SlowNodes slow;
     private final LateReports lateReports = new LateReports();
 
     private Duration nextComparison;
@@ -86,8 +90,11 @@ public final class Roster {
 
     public Roster(LeaderTerm term) {
         this.term = term;
+        slow = new SlowNodes(term.transport().self());
         startedAt = term.loop().now();
         nextComparison = startedAt;
+        followsAFailure =
+                !term.state().checkpoint().point().covers(term.ledger().latest().point());
     }
 
     public void heard(NodeId node, Report report, Duration askedAt) {
@@ -100,7 +107,7 @@ public final class Roster {
         }
         lastHeard.put(node, term.loop().now());
         lastAsked.put(node, askedAt);
-        slow.heard(node, report.slowIn(), askedAt);
+        slow.heard(node, report.slowIn(), askedAt, report.lastRoundTripMicros());
         heard(node, report.latencies().throughput());
         if (before == null || slow.isNews(node, report.latencies())) {
             // A coordinator that is itself slow may run only for a moment at a time.
@@ -122,8 +129,12 @@ public final class Roster {
         if (now.compareTo(nextComparison) >= 0) {
             nextComparison = now.plus(COMPARISON_INTERVAL);
             var latencies = new TreeMap<NodeId, Latencies>();
-            up.forEach((node, report) ->
-                    latencies.put(node, lateReports.assumed(node, report.latencies(), lastAsked.get(node), now)));
+            up.forEach((node, report) -> latencies.put(node, report.latencies()));
+            // A report that waits in this node's own link says nothing of its sender's.
+            Latencies own = latencies.getOrDefault(term.transport().self(), Latencies.NONE);
+            if (!SlowNodes.hasLongRoundTrips(own)) {
+                latencies.replaceAll((node, reported) -> lateReports.assumed(node, reported, lastAsked.get(node), now));
+            }
             slow.review(latencies, now);
         }
     }
@@ -190,8 +201,17 @@ public final class Roster {
                 || term.loop().since(startedAt).compareTo(isFailover ? GRACE_IN_FAILOVER : GRACE) > 0;
     }
 
+    /**
+     * Whether reads may go on waiting for a node that has not answered yet. After a failure it is most likely the last coordinator, whose
+     * clogged link looks alive, and those reads have already waited for it to be replaced.
+     */
+    public boolean isWorthWaitingFor(NodeId node) {
+        return awaitsFirstReport(node)
+                && !(followsAFailure && term.loop().since(startedAt).compareTo(GRACE) > 0);
+    }
+
     /** Whether a new coordinator's first probe of the node is still on its way. It may then be well, and serve or pin reads. */
-    public boolean awaitsFirstReport(NodeId node) {
+    private boolean awaitsFirstReport(NodeId node) {
         return term.loop().since(startedAt).compareTo(FIRST_REPORT_WITHIN) < 0
                 && !up.containsKey(node)
                 && !missed.contains(node)
