@@ -73,6 +73,12 @@
       <scope>test</scope>
     </dependency>
     <dependency>
+      <!-- Writes Avro for the tests, as a producer and in Kafka Connect. -->
+      <groupId>io.apicurio</groupId>
+      <artifactId>apicurio-registry-utils-converter</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
       <groupId>io.trino.tpch</groupId>
       <artifactId>tpch</artifactId>
       <scope>test</scope>
@@ -127,6 +133,24 @@
             <configuration>
               <includeScope>runtime</includeScope>
               <outputDirectory>${root}/target/lib</outputDirectory>
+            </configuration>
+          </execution>
+          <execution>
+            <!-- The schema registry that the tests start. It needs a class path of its own. -->
+            <id>registry</id>
+            <phase>pre-integration-test</phase>
+            <goals><goal>unpack</goal></goals>
+            <configuration>
+              <artifactItems>
+                <artifactItem>
+                  <groupId>io.apicurio</groupId>
+                  <artifactId>apicurio-registry-app</artifactId>
+                  <version>2.3.1.Final</version>
+                  <classifier>all</classifier>
+                  <type>tar.gz</type>
+                </artifactItem>
+              </artifactItems>
+              <outputDirectory>${project.build.directory}/registry</outputDirectory>
             </configuration>
           </execution>
         </executions>

@@ -163,6 +163,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A Debezium source looks at its origin](looking-at-the-origin.md)
 - [The facts of the origin's catalog](facts-of-the-origins-catalog.md)
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
+- [Avro is read into JSON's trees](avro.md)
 - [Changes that a source's stream does not tell of](gaps-in-sources.md)
 - [A source must not mislead: failovers of its origin, resets and freshness](sources-that-mislead.md)
 - [How ingest statements are bound](ingest-statements.md)

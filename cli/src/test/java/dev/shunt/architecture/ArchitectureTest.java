@@ -48,6 +48,7 @@ class ArchitectureTest {
         assertThat(usersOf("io.prometheus")).containsOnly("console");
         assertThat(usersOf("org.rocksdb")).containsOnly("upgrade");
         assertThat(usersOf("org.apache.kafka")).containsOnly("sources", "sinks");
+        assertThat(usersOf("org.apache.avro")).containsOnly("sources");
         assertThat(usersOf("org.bouncycastle")).containsOnly("security");
         assertThat(usersOf("picocli")).containsOnly("cli");
     }

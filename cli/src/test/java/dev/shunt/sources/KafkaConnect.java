@@ -102,6 +102,10 @@ final class KafkaConnect implements AutoCloseable {
     }
 
     void connect(String name, MySql origin) {
+        connect(name, origin, Map.of());
+    }
+
+    void connect(String name, MySql origin, Map<String, String> more) {
         var all = new HashMap<>(FAITHFUL);
         all.keySet().removeAll(List.of("heartbeat.action.query", "snapshot.locking.mode"));
         all.put(
@@ -118,6 +122,7 @@ final class KafkaConnect implements AutoCloseable {
         all.put("schema.history.internal.kafka.topic", "history-" + name);
         all.put("bigint.unsigned.handling.mode", "precise");
         all.put("enable.time.adjuster", "false");
+        all.putAll(more);
         put(name, all);
     }
 

@@ -63,6 +63,15 @@ public record SourceSpec(
         return columns.orElse(Map.of()).getOrDefault(table, Map.of());
     }
 
+    /** The name here of the column that has this one at the origin. */
+    public String columnFor(String table, String atOrigin) {
+        return mappedColumnsOf(table).entrySet().stream()
+                .filter(mapping -> mapping.getValue().contains(atOrigin))
+                .map(Map.Entry::getKey)
+                .findFirst()
+                .orElse(atOrigin);
+    }
+
     public List<String> localColumnsOf(String table) {
         return localColumns.orElse(Map.of()).getOrDefault(table, List.of());
     }
@@ -140,21 +149,38 @@ public record SourceSpec(
             Optional<Timestamps> timestamps,
             Optional<String> connector,
             Optional<Follows> follows,
-            @Since(5) Optional<Login> origin) {
+            @Since(5) Optional<Login> origin,
+            @Since(6) Optional<Envelope> envelope,
+            @Since(6) Optional<RegistrySpec> schemaRegistry) {
         /** It leaves out a user and a password. */
         private static final Pattern CONNECTOR =
                 Pattern.compile("https?://[^/@?#\\s]+(/[^@?#\\s]*)?/connectors/[^/?#\\s]+|/.+");
 
         public Kafka {
             require(brokers != null && format != null, "kafka needs brokers and a format");
+            require(
+                    format != Format.AVRO || (envelope.isPresent() && schemaRegistry.isPresent()),
+                    "format = \"avro\" needs a schema-registry, and an envelope: none, upsert or debezium");
+            require(
+                    format == Format.AVRO || (envelope.isEmpty() && schemaRegistry.isEmpty()),
+                    "envelope and schema-registry are only for format = \"avro\"");
             require(connector.isEmpty() || follows.isEmpty(), "give connector or follows, not both");
             require(origin.isEmpty() || connector.isPresent(), "only a source with a connector has an origin");
             require(
                     connector.stream().allMatch(CONNECTOR.asMatchPredicate()),
                     "connector must be http://HOST:PORT/connectors/NAME, with no user, password or parameters, or a file's absolute path");
             require(
-                    connector.isEmpty() || format == Format.DEBEZIUM,
-                    "a connector's records are read with format = \"debezium\"; flattened ones say too little to follow its database");
+                    connector.isEmpty() || isDebeziums(format, envelope),
+                    "a connector's records are read with %s = \"debezium\"; flattened ones say too little to follow its database"
+                            .formatted(format == Format.AVRO ? "envelope" : "format"));
+        }
+
+        public boolean hasDebeziumsEnvelope() {
+            return isDebeziums(format, envelope);
+        }
+
+        private static boolean isDebeziums(Format format, Optional<Envelope> envelope) {
+            return format == Format.DEBEZIUM || envelope.equals(Optional.of(Envelope.DEBEZIUM));
         }
 
         /** Whether the tables promise only the records of their topics, and nothing about a database behind those. */
@@ -177,13 +203,28 @@ public record SourceSpec(
                     timestamps,
                     Optional.empty(),
                     Optional.of(Follows.TOPIC),
+                    Optional.empty(),
+                    Optional.empty(),
                     Optional.empty());
         }
     }
 
     public enum Format {
+        /** JSON in Debezium's envelope. */
         DEBEZIUM,
-        JSON
+        JSON,
+        @Since(6)
+        AVRO
+    }
+
+    /** What a record of Avro is. */
+    @Since(6)
+    public enum Envelope {
+        /** Its value is a row, and its key means nothing. */
+        NONE,
+        /** Its key names a row, and its value is that row or a tombstone. */
+        UPSERT,
+        DEBEZIUM
     }
 
     public enum Follows {

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.io.SerializedString;
 import dev.shunt.algebra.Field;
 import dev.shunt.expression.builtin.Jsons;
+import dev.shunt.sources.avro.AvroReader;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
@@ -13,12 +14,13 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.math.BigDecimal;
+import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Writes some columns of a view's rows as a JSON object, each as {@code to_jsonb} gives it in UTC. */
-final class JsonRows {
+final class JsonRows implements Rows {
     private final List<Field> fields;
     private final int[] columns;
     private final SerializedString[] names;
@@ -36,15 +38,26 @@ final class JsonRows {
         }
     }
 
-    /** Whether rows that differ in these columns never give the same text. SQL's NULL and JSON's null do. */
-    boolean keepsValuesApart() {
+    /** SQL's NULL and JSON's null give the same text. */
+    @Override
+    public boolean keepsValuesApart() {
         return IntStream.of(columns)
                 .mapToObj(column -> fields.get(column).type().kind().element())
                 .noneMatch(kind -> kind == Type.Kind.JSON || kind == Type.Kind.JSONB);
     }
 
-    /** The view's columns are the row's last. */
-    byte[] of(Object[] row) {
+    @Override
+    public boolean mayHaveWritten(byte[] bytes) {
+        return !AvroReader.isFramed(bytes);
+    }
+
+    @Override
+    public String show(byte[] bytes) {
+        return new String(bytes, StandardCharsets.UTF_8);
+    }
+
+    @Override
+    public byte[] of(Object[] row) {
         bytes.reset();
         try {
             out.writeStartObject();

@@ -63,9 +63,9 @@ final class Ownership {
         isResetDue = false;
     }
 
-    /** A sink that has only a new name has the same form. */
+    /** A sink that has only a new name has the same form. A note's goes on with the ids of its schemas, if it has any. */
     private boolean isOwn(Note note, String form) {
-        return note.form().equals(form)
+        return note.form().startsWith(form)
                 || note.claim()
                         .filter(claim ->
                                 claim.graphId().equals(graphId) && claim.sink().equals(sink))

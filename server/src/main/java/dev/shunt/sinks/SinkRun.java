@@ -1,5 +1,6 @@
 package dev.shunt.sinks;
 
+import com.google.common.base.Suppliers;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.SinkSpec;
 import dev.shunt.admin.SourceStatus.State;
@@ -17,17 +18,13 @@ import dev.shunt.subscription.Feeds;
 import dev.shunt.subscription.OtherChangelogException;
 import dev.shunt.subscription.Subscription;
 import java.nio.ByteBuffer;
-import java.nio.charset.StandardCharsets;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
-import java.util.function.Consumer;
+import java.util.function.BiConsumer;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.TopicDescription;
 
 /**
@@ -56,8 +53,9 @@ final class SinkRun {
     private final SinkSpec spec;
     private final List<Field> fields;
     private final List<Integer> keyColumns;
-    private final JsonRows keys;
-    private final JsonRows values;
+    /** Making it may register schemas, so that waits until the topic is known to be this sink's. */
+    private final Supplier<Encoding> encoding;
+
     private final String form;
     private final Ownership ownership;
 
@@ -97,8 +95,7 @@ final class SinkRun {
         keyColumns = spec.key().stream()
                 .map(own.stream().map(Field::name).toList()::indexOf)
                 .toList();
-        keys = new JsonRows(own, keyColumns.stream().mapToInt(Integer::intValue));
-        values = new JsonRows(own, IntStream.range(0, own.size()));
+        encoding = Suppliers.memoize(() -> Encoding.of(spec.kafka(), own, keyColumns));
         form = Expectation.fingerprintOf(List.of(
                 journal.get().graphId().orElseThrow(),
                 spec.view(),
@@ -114,7 +111,7 @@ final class SinkRun {
             commit();
             throw Halt.restarting(LOST_RECORDS);
         }
-        note.filter(last -> last.form().equals(form)).ifPresent(last -> {
+        note.filter(last -> last.form().equals(fullForm())).ifPresent(last -> {
             mark = last.mark().map(Bookmark::parse);
             recordsToSkip = mark.isPresent() ? last.records() : 0;
         });
@@ -163,26 +160,25 @@ final class SinkRun {
             Object[] row = next(changes);
             checkKeysOf(changes.versionOfLastRead());
             for (; !Subscription.isMark(row); row = next(changes)) {
-                byte[] key = keys.of(row);
-                byte[] value = values.of(row);
+                byte[] key = keys().of(row);
                 byte[] sent = inTopic.get(key);
                 requireNew(key);
                 if (sent != null) {
                     inTopic.put(key, SETTLED);
                 }
-                if (sent == null || !Arrays.equals(sent, digest(value))) {
-                    send(key, value);
+                if (!values().isOf(sent, row)) {
+                    send(key, values().upsert(sent, row));
                 }
             }
-            forEachUnsettled(inTopic, key -> send(key, null));
+            forEachUnsettled(inTopic, this::delete);
             reached(row);
         }
         commit();
     }
 
     /**
-     * Notes the digest of each key's value. A key that has a value outside its own partition gets a tombstone there, and its
-     * row is sent again after that, for consumers that keep one map of all partitions.
+     * Makes a memo of each key's value. A key that has a value outside its own partition, or is of another schema, gets a tombstone there.
+     * Its row is sent again after that, for consumers that keep one map of all partitions, or of decoded keys.
      */
     private void readTopic(ScratchMap inTopic, boolean hasNote) {
         try (ScratchMap strays = newMap()) {
@@ -190,8 +186,8 @@ final class SinkRun {
                 if (!hasNote) {
                     ownership.requireReset();
                 }
-                if (key != null && partition == partitionOf(key)) {
-                    inTopic.put(key, value == null ? SETTLED : digest(value));
+                if (key != null && partition == partitionOf(key) && keys().mayHaveWritten(key)) {
+                    inTopic.put(key, value == null ? SETTLED : values().memoOfSent(value));
                 } else if (key != null) {
                     byte[] place = ByteBuffer.allocate(Integer.BYTES + key.length)
                             .putInt(partition)
@@ -200,11 +196,14 @@ final class SinkRun {
                     strays.put(place, value == null ? SETTLED : RETRACTED);
                 }
             });
-            forEachUnsettled(strays, place -> {
+            forEachUnsettled(strays, (place, _) -> {
                 byte[] key = Arrays.copyOfRange(place, Integer.BYTES, place.length);
                 // This one goes first, so that a copy which is cut short here still sends the row again.
                 send(key, null);
-                send(ByteBuffer.wrap(place).getInt(), key, null);
+                int partition = ByteBuffer.wrap(place).getInt();
+                if (partition != partitionOf(key)) {
+                    send(partition, key, null);
+                }
                 inTopic.put(key, SETTLED);
             });
         }
@@ -219,9 +218,9 @@ final class SinkRun {
                 for (; !Subscription.isMark(row); row = next(changes)) {
                     take(row, retracted);
                 }
-                forEachUnsettled(retracted, key -> {
+                forEachUnsettled(retracted, (key, memo) -> {
                     present.ifPresent(set -> set.add(key, -1));
-                    send(key, null);
+                    delete(key, memo);
                 });
             }
         }
@@ -229,18 +228,37 @@ final class SinkRun {
     }
 
     private void take(Object[] change, ScratchMap retracted) {
-        byte[] key = keys.of(change);
+        byte[] key = keys().of(change);
         if ((Long) change[Subscription.DIFF] < 0) {
-            retracted.put(key, RETRACTED);
+            retracted.put(key, values().memoOfRetracted(change));
             return;
         }
-        // Only the check of keys needs to know which it is, and a large map answers from its files.
-        if (present.isEmpty() || Arrays.equals(retracted.get(key), RETRACTED)) {
+        // It is looked up only if that matters, as a large map answers from its files.
+        byte[] memo = present.isPresent() || values().tellsOldRows() ? retracted.get(key) : null;
+        if (present.isEmpty() || (memo != null && memo.length > 0)) {
             retracted.put(key, SETTLED);
         } else {
             requireNew(key);
         }
-        send(key, values.of(change));
+        send(key, values().upsert(memo, change));
+    }
+
+    private void delete(byte[] key, byte[] memo) {
+        values().deletion(memo).ifPresent(value -> send(key, value));
+        send(key, null);
+    }
+
+    private Rows keys() {
+        return encoding.get().keys();
+    }
+
+    private Values values() {
+        return encoding.get().values();
+    }
+
+    /** Under another, the records of the same rows would differ. */
+    private String fullForm() {
+        return form + encoding.get().schemas();
     }
 
     /** The records to skip are those of the next position that has any, so other marks leave them alone. */
@@ -320,7 +338,7 @@ final class SinkRun {
         boolean hasLostRecords = topic.hasLostRecords(claim);
         // Without a mark, the next run compares the topic with the view.
         topic.commit(new Note(
-                form,
+                fullForm(),
                 mark.filter(_ -> !hasLostRecords).map(Bookmark::toString),
                 Math.max(recordsAfterMark, recordsToSkip),
                 Optional.of(claim),
@@ -341,7 +359,7 @@ final class SinkRun {
         checkedVersion = version;
         commitIfOpen();
         GraphVersion live = journal.get().live();
-        boolean proven = keys.keepsValuesApart()
+        boolean proven = keys().keepsValuesApart()
                 && live.number() == version
                 && live.dataflow().outputs().stream()
                         .filter(output -> output.view().equals(spec.view())
@@ -356,7 +374,7 @@ final class SinkRun {
             present = Optional.of(set);
             mark.ifPresent(at -> {
                 try (Changelog log = database.changelog(spec.view())) {
-                    set.load(log, at, spec.view(), keys::of);
+                    set.load(log, at, spec.view(), keys()::of);
                     set.forEachRepeated(this::stopAtRepeated);
                 }
             });
@@ -372,7 +390,7 @@ final class SinkRun {
     private void stopAtRepeated(byte[] key) {
         throw Halt.stopped(
                 "two rows of %s have the key %s; mend the rows and run shunt reset-sink, or declare another key"
-                        .formatted(spec.view(), new String(key, StandardCharsets.UTF_8)));
+                        .formatted(spec.view(), keys().show(key)));
     }
 
     /** It bounds its own memory. */
@@ -380,11 +398,11 @@ final class SinkRun {
         return database.scratchMap(_ -> {});
     }
 
-    private void forEachUnsettled(ScratchMap keys, Consumer<byte[]> action) {
+    private void forEachUnsettled(ScratchMap keys, BiConsumer<byte[], byte[]> action) {
         keys.forEach((key, value) -> {
             commitIfDue();
             if (value.length > 0) {
-                action.accept(key);
+                action.accept(key, value);
             }
         });
     }
@@ -395,13 +413,5 @@ final class SinkRun {
 
     private static boolean hasPassed(Duration time, long sinceNanos) {
         return System.nanoTime() - sinceNanos > time.toNanos();
-    }
-
-    private static byte[] digest(byte[] value) {
-        try {
-            return MessageDigest.getInstance("SHA-256").digest(value);
-        } catch (NoSuchAlgorithmException e) {
-            throw new IllegalStateException(e);
-        }
     }
 }

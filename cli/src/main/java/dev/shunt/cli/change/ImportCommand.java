@@ -3,6 +3,7 @@ package dev.shunt.cli.change;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.client.GraphFolder;
+import dev.shunt.sources.avro.AvroImport;
 import dev.shunt.sources.postgres.TableImport;
 import dev.shunt.sql.text.GraphText;
 import java.io.IOException;
@@ -19,9 +20,8 @@ import picocli.CommandLine.Parameters;
 
 @Command(
         name = "import",
-        description =
-                "Write a CREATE TABLE file for each table of a PostgreSQL source that the graph lacks. It asks the"
-                        + " origin from this machine, and needs no cluster.")
+        description = "Write a CREATE TABLE file for each table of a PostgreSQL or Avro source that the graph lacks. It"
+                + " asks the origin or the schema registry from this machine, and needs no cluster.")
 public final class ImportCommand implements Callable<Integer> {
     @Parameters(index = "0", paramLabel = "SOURCE", description = "Its name in shunt.toml.")
     private String name;
@@ -39,9 +39,12 @@ public final class ImportCommand implements Callable<Integer> {
         SourceSpec source = ShuntToml.beside(graph)
                 .sources()
                 .map(all -> all.get(name))
-                .filter(found -> found.postgres().isPresent())
+                .filter(found -> found.postgres().isPresent()
+                        || found.kafka()
+                                .flatMap(SourceSpec.Kafka::schemaRegistry)
+                                .isPresent())
                 .orElseThrow(() -> new IOException(
-                        "No shunt.toml in or beside %s has a PostgreSQL source %s.".formatted(graph, name)));
+                        "No shunt.toml in or beside %s has a PostgreSQL or Avro source %s.".formatted(graph, name)));
         var lacking = new TreeSet<>(source.tables().keySet());
         lacking.removeAll(defined.names());
         if (lacking.isEmpty()) {
@@ -49,7 +52,11 @@ public final class ImportCommand implements Callable<Integer> {
             return Exit.DONE;
         }
         var files = new TreeMap<Path, String>();
-        TableImport.define(source, lacking).forEach((table, sql) -> files.merge(fileFor(table), sql, String::concat));
+        Map<String, String> definitions = switch (source.kind()) {
+            case POSTGRES -> TableImport.define(source, lacking);
+            case KAFKA -> AvroImport.define(source, lacking);
+        };
+        definitions.forEach((table, sql) -> files.merge(fileFor(table), sql, String::concat));
         for (Path file : files.keySet()) {
             if (Files.exists(file)) {
                 throw new IOException(file + " exists, and does not define its table. Nothing was written.");

@@ -9,6 +9,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -36,6 +38,17 @@ class ShuntTomlTest {
                         .values())
                 .extracting(SourceSpec::kind)
                 .containsExactlyInAnyOrder(SourceSpec.Kind.values());
+    }
+
+    @Test
+    void soCanThoseOfAvro() throws IOException {
+        String toml = Pattern.compile("(?s)```toml(.*?)```")
+                .matcher(Files.readString(Path.of("docs/avro.md")))
+                .results()
+                .map(block -> block.group(1))
+                .collect(Collectors.joining());
+        assertThat(read(toml).declarations().orElseThrow().fingerprints())
+                .containsOnlyKeys("source web", "sink revenue");
     }
 
     @ParameterizedTest
@@ -73,6 +86,11 @@ class ShuntTomlTest {
             format = "debezium", connector = "http://h:8083"                    | /connectors/NAME
             format = "debezium", connector = "/c.json", follows = "topic"       | not both
             format = "json", connector = "/c.json"                              | flattened
+            format = "avro", envelope = "none"                                  | needs a schema-registry
+            format = "avro", schema-registry.url = "http://h"                   | and an envelope
+            format = "json", schema-registry.url = "http://h"                   | only for format = "avro"
+            format = "avro", schema-registry.url = "http://me:sesame@h"         | no user, password
+            format = "avro", envelope = "none", schema-registry = { url = "http://h", password = "sesame" } | password is not a setting
             """)
     void aConnectorThatCannotBeCheckedIsRefused(String settings, String message) {
         assertThatThrownBy(() -> read("""

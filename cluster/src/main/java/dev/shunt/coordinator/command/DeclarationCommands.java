@@ -4,6 +4,7 @@ import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.Declarations;
 import dev.shunt.admin.SinkSpec;
 import dev.shunt.admin.SourceApi;
+import dev.shunt.codec.Feature;
 import dev.shunt.coordinator.migration.DeclarationMerge;
 import dev.shunt.coordinator.migration.DeclarationPlanning;
 import dev.shunt.coordinator.migration.SinkEffects;
@@ -54,7 +55,9 @@ record DeclarationCommands(LeaderTerm term) {
         Declarations live = live();
         var wanted = new Declarations(request.sources(), request.sinks().orElse(live.sinks()));
         List<DeclarationEdit> edits = live.editsTo(wanted);
-        if (!edits.isEmpty() && term.tooNew(edits).isEmpty()) {
+        boolean needsAMigration = term.tooNew(Declarations.NONE).isEmpty()
+                || Feature.newerThan(5, edits).isPresent();
+        if (!edits.isEmpty() && needsAMigration) {
             throw new SqlException(
                     SqlState.FEATURE_NOT_SUPPORTED,
                     "sources and sinks are changed only by a migration; apply shunt.toml with the command line of this cluster's release");

@@ -100,8 +100,8 @@ public record DeclarationPlanning(LeaderTerm term) {
 
     /** Leaves out those that are live already. */
     private List<DeclarationEdit> stillDue(List<DeclarationEdit> edits, Map<String, String> live, Journal journal) {
-        term.tooNew(edits).ifPresent(_ -> {
-            throw new Refusal(SourceApi.UPGRADE_FIRST);
+        term.tooNew(edits).ifPresent(why -> {
+            throw new Refusal(term.tooNew(Declarations.NONE).isPresent() ? SourceApi.UPGRADE_FIRST : why);
         });
         List<DeclarationEdit> due = edits.stream()
                 .filter(edit -> !edit.fingerprint().equals(Optional.ofNullable(live.get(edit.label()))))

@@ -49,7 +49,7 @@ public sealed interface ConnectorCheck {
     /** Why a source of Debezium's that says neither what it follows nor how cannot run. */
     static Optional<String> undeclared(SourceSpec spec) {
         return spec.kafka()
-                .filter(kafka -> kafka.format() == SourceSpec.Format.DEBEZIUM
+                .filter(kafka -> kafka.hasDebeziumsEnvelope()
                         && kafka.connector().isEmpty()
                         && kafka.follows().isEmpty())
                 .map(

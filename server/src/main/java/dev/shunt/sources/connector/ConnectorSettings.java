@@ -53,6 +53,9 @@ final class ConnectorSettings {
     Map<String, String> forReader() {
         var some = new TreeMap<String, String>();
         FOR_READER.forEach(name -> get(name).ifPresent(value -> some.put(name, value)));
+        get(Converters.SETTING)
+                .filter(Converters.APICURIO::equals)
+                .ifPresent(name -> some.put(Converters.SETTING, name));
         some.put("publication.name", publication());
         return some;
     }

@@ -31,9 +31,6 @@ final class Demands {
     private static final List<Demand> OF_ALL = List.of(
             set("provide.transaction.metadata", "true"),
             set("skipped.operations", "none"),
-            // The worker's own converter cannot be seen, and the next two count only if the connector names one.
-            set("value.converter", "org.apache.kafka.connect.json.JsonConverter", "JsonConverter"),
-            set("value.converter.replace.null.with.default", "false"),
             keep("decimal.handling.mode", "string", "precise"),
             keep("time.precision.mode", "adaptive_time_microseconds", "adaptive"),
             new Demand(
@@ -53,6 +50,27 @@ final class Demands {
             keep("unavailable.value.placeholder", "__debezium_unavailable_value"),
             keep("topic.delimiter", "."),
             keep("topic.transaction", "transaction"));
+
+    /** The worker's own converter cannot be seen, and a converter's settings count only if the connector names one. */
+    private static final List<Demand> OF_JSON = List.of(
+            set("value.converter", "org.apache.kafka.connect.json.JsonConverter", "JsonConverter"),
+            set("value.converter.replace.null.with.default", "false"));
+
+    private static final List<Demand> OF_CONFLUENTS_AVRO = List.of(
+            set("value.converter", "io.confluent.connect.avro.AvroConverter"),
+            set("value.converter.ignore.default.for.nullables", "true"),
+            // Without it, nothing says that a number is a time.
+            keep("value.converter.connect.meta.data", "true"),
+            // With these a row is written by another schema than its own.
+            keep("value.converter.use.latest.version", "false"),
+            keep("value.converter.use.schema.id", "-1"));
+
+    private static final List<Demand> OF_APICURIOS_AVRO = List.of(
+            set("value.converter.apicurio.registry.as-confluent", "true"),
+            set("value.converter.apicurio.registry.headers.enabled", "false"),
+            // Its other ids name other schemas in the API that it shares with Confluent's registry.
+            set("value.converter.apicurio.registry.use-id", "contentId"),
+            keep("value.converter.connect.meta.data", "true"));
 
     private static final Demand SCHEMAS = keep("value.converter.schemas.enable", "true");
 
@@ -117,6 +135,7 @@ final class Demands {
         }
         List<String> toSet = Stream.of(
                         OF_ALL,
+                        ofConverter(settings, source.kafka().orElseThrow()),
                         isPostgres ? OF_POSTGRES : OF_MYSQL,
                         isPostgres ? ofDecimals(source, tables) : ofYears(source, tables, level),
                         ofSchemas(source.kafka().orElseThrow()))
@@ -151,6 +170,15 @@ final class Demands {
         return unmet;
     }
 
+    private static List<Demand> ofConverter(ConnectorSettings settings, SourceSpec.Kafka declared) {
+        if (declared.format() != SourceSpec.Format.AVRO) {
+            return OF_JSON;
+        }
+        return settings.get(Converters.SETTING).equals(Optional.of(Converters.APICURIO))
+                ? OF_APICURIOS_AVRO
+                : OF_CONFLUENTS_AVRO;
+    }
+
     /** A precise NaN is sent as NULL. One who declares such decimals all the same is stopped at the first NULL instead. */
     private static List<Demand> ofDecimals(SourceSpec source, List<TableDefinition> tables) {
         boolean mayBeNull = followedColumns(source, tables)
@@ -181,7 +209,9 @@ final class Demands {
 
     /** A declaration can vouch for the decimals. It cannot for times, whose unit differs from column to column. */
     private static List<Demand> ofSchemas(SourceSpec.Kafka declared) {
-        return declared.decimals().isPresent() && declared.timestamps().isEmpty() ? List.of() : List.of(SCHEMAS);
+        boolean isVouchedFor =
+                declared.decimals().isPresent() && declared.timestamps().isEmpty();
+        return isVouchedFor || declared.format() == SourceSpec.Format.AVRO ? List.of() : List.of(SCHEMAS);
     }
 
     /** A topic that the connector does not write would pass for an empty table, or one that never changes. */

@@ -38,6 +38,7 @@ final class AbsentFields {
     private final Sight[] lastWithout;
     private long rows;
     private boolean isSparse;
+    private boolean mayLeaveOutKey;
 
     /** @param fromBeginning whether it will be shown all that the topic has, in a first reading or one after a reset or a new column */
     AbsentFields(Target target, String topic, boolean fromBeginning) {
@@ -71,12 +72,20 @@ final class AbsentFields {
                 : matcher.require(fieldsOf(row), origin);
     }
 
-    /** For plain JSON. A column that it lacks takes its default. */
-    Match inSparseRow(JsonNode row) {
+    /**
+     * For a row in no envelope. A column that it lacks takes its default.
+     *
+     * @param mayLeaveOutKey whether the record's key supplies the key's columns
+     */
+    Match inSparseRow(JsonNode row, boolean mayLeaveOutKey) {
+        this.mayLeaveOutKey = mayLeaveOutKey;
         Match match = matcher.find(fieldsOf(row));
         isSparse = true;
         // One without its key is unreadable, and says nothing of the topic.
-        return fromBeginning && (target.hasRowId() || !match.lacking().containsAll(target.keyColumns()))
+        return fromBeginning
+                        && (mayLeaveOutKey
+                                || target.hasRowId()
+                                || !match.lacking().containsAll(target.keyColumns()))
                 ? note(match, MissingNode.getInstance(), 0)
                 : match;
     }
@@ -156,7 +165,9 @@ final class AbsentFields {
     private boolean isExcused(int column) {
         Sight without = lastWithout[column];
         Sight with = firstWith[column];
-        if (followsOrigin) {
+        if (mayLeaveOutKey && target.keyColumns().contains(column)) {
+            return true;
+        } else if (followsOrigin) {
             return with == null || without.millis <= with.millis;
         }
         // If another field went as this one came, that may have been its name.

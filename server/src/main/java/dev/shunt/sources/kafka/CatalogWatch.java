@@ -34,7 +34,7 @@ final class CatalogWatch extends SchemaWatch {
     private static final String NEWER = "newerThanSnapshot";
 
     private final String publication;
-    private final Documents contents = new Documents();
+    private final Documents contents = new JsonDocuments();
     private final OwedTruncations owed = new OwedTruncations();
     /** By table, the schema of the last row whose order of fields was checked. */
     private final Map<OriginTable, JsonNode> checkedSchemas = new HashMap<>();
@@ -52,8 +52,13 @@ final class CatalogWatch extends SchemaWatch {
     private boolean isPastSnapshot;
 
     CatalogWatch(
-            String prefix, String publication, List<OriginTable> tables, Snapshots snapshots, Optional<Watched> start) {
-        super(prefix, prefix + ".message", tables, snapshots, start);
+            String prefix,
+            String publication,
+            Documents documents,
+            List<OriginTable> tables,
+            Snapshots snapshots,
+            Optional<Watched> start) {
+        super(prefix, prefix + ".message", documents, tables, snapshots, start);
         this.publication = publication;
         look = resumed(start, tables).flatMap(Watched::look);
     }

@@ -42,7 +42,7 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
     static Change of(ConsumerRecord<byte[], byte[]> record, RecordDecoder decoder) {
         var value = new Document(MissingNode.getInstance(), MissingNode.getInstance());
         try {
-            value = LargeTrees.isOne(record.value())
+            value = decoder.isLarge(record)
                     ? LargeTrees.inTurn(() -> hollowed(decoder.parse(record.value())))
                     : decoder.parse(record.value());
             return new Change(record, value, kindOf(value.payload()));
@@ -63,9 +63,9 @@ record Change(ConsumerRecord<byte[], byte[]> record, Document value, Kind kind) 
         return value;
     }
 
-    /** With all that its rows hold. It is for work that runs {@link LargeTrees#inTurnIfOne}. */
+    /** With all that its rows hold. It is for work that runs {@link LargeTrees#inTurnIf}. */
     Document wholeValue(RecordDecoder decoder) {
-        return LargeTrees.isOne(record.value()) && !(kind instanceof Garbage) ? decoder.parse(record.value()) : value;
+        return decoder.isLarge(record) && !(kind instanceof Garbage) ? decoder.parse(record.value()) : value;
     }
 
     /** By the connector's clock, unless the brokers stamp the topic's records. */

@@ -20,8 +20,14 @@ final class DdlWatch extends SchemaWatch {
     private final long knownBelow;
     private final OriginLook look;
 
-    DdlWatch(String prefix, List<OriginTable> tables, Snapshots snapshots, Optional<Watched> start, OriginLook look) {
-        super(prefix, prefix, tables, snapshots, start);
+    DdlWatch(
+            String prefix,
+            Documents documents,
+            List<OriginTable> tables,
+            Snapshots snapshots,
+            Optional<Watched> start,
+            OriginLook look) {
+        super(prefix, prefix, documents, tables, snapshots, start);
         this.look = look;
         known = start.map(Watched::tables).orElse(Map.of());
         knownBelow = start.map(watched -> watched.topic().next().get(0)).orElse(0L);

@@ -1,25 +1,13 @@
 package dev.shunt.sources.kafka;
 
-import com.fasterxml.jackson.core.JsonParser;
-import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.core.JsonToken;
-import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectReader;
-import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
-import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.sources.sink.LargeTrees;
-import dev.shunt.sources.sink.Unreadable;
-import java.io.IOException;
-import java.util.Arrays;
 
-/**
- * Parses a topic's keys or its values. Kafka Connect by default wraps each as {@code {"schema": ..., "payload": ...}},
- * and the schema is most of the bytes, so one that is the same as the last is not parsed again.
- */
-final class Documents {
-    /** {@code schema} is a missing node if there is none. */
+/** Parses a topic's keys or its values, for one thread. It is all that differs between formats. */
+sealed interface Documents permits JsonDocuments, AvroDocuments {
+    /** {@code schema} is as Kafka Connect's JSON has it, or a missing node if there is none. */
     record Document(JsonNode schema, JsonNode payload) {
         Document part(String name) {
             for (JsonNode field : schema.path("fields")) {
@@ -31,76 +19,16 @@ final class Documents {
         }
     }
 
-    private static final ObjectReader WHOLE = JsonMapper.builder()
-            .enable(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS, DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
-            .disable(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES)
-            .build()
-            .readerFor(JsonNode.class);
-
-    /** The last wrapped document, up to where its payload begins. */
-    private byte[] opening = new byte[0];
-
-    private JsonNode schema = MissingNode.getInstance();
+    static Documents of(SourceSpec.Kafka spec) {
+        return spec.schemaRegistry().<Documents>map(AvroDocuments::new).orElseGet(JsonDocuments::new);
+    }
 
     /** See {@link LargeTrees} for how long the result may be kept. */
-    Document parse(byte[] bytes) {
-        LargeTrees.requireRoomFor(bytes);
-        try {
-            return parseAfterOpening(bytes);
-        } catch (JsonProcessingException e) {
-            throw new Unreadable("it is not JSON: " + e.getOriginalMessage());
-        } catch (IOException | NumberFormatException e) {
-            throw new Unreadable("it is not JSON: " + e.getMessage());
-        }
-    }
+    Document parse(byte[] bytes);
 
-    private Document parseAfterOpening(byte[] bytes) throws IOException {
-        int start = opening.length;
-        if (start > 0
-                && bytes.length > start
-                && bytes[bytes.length - 1] == '}'
-                && Arrays.equals(opening, 0, start, bytes, 0, start)) {
-            try {
-                return new Document(schema, read(bytes, start, bytes.length - 1 - start));
-            } catch (JsonProcessingException _) {
-                // More may follow the payload. Parsing the whole will tell.
-            }
-        }
-        JsonNode whole = read(bytes, 0, bytes.length);
-        if (whole.size() != 2 || !isSchema(whole.path("schema")) || !whole.has("payload")) {
-            return new Document(MissingNode.getInstance(), whole);
-        }
-        schema = whole.get("schema");
-        opening = opening(bytes);
-        return new Document(schema, whole.get("payload"));
-    }
+    /** Whether its tree may be made only {@link LargeTrees#inTurn}. A tombstone's bytes are null. */
+    boolean isLarge(byte[] bytes);
 
-    private static JsonNode read(byte[] bytes, int start, int length) throws IOException {
-        try (var parser = new LiteralNumbers(WHOLE.createParser(bytes, start, length))) {
-            return WHOLE.readValue(parser);
-        }
-    }
-
-    /** A row may have two columns of those names too. */
-    private static boolean isSchema(JsonNode schema) {
-        return schema.isNull()
-                || (schema.isObject()
-                        && (schema.isEmpty() || schema.path("type").isTextual()));
-    }
-
-    /** Empty unless the payload comes second and last, as it does from Kafka Connect. */
-    private static byte[] opening(byte[] wrapped) throws IOException {
-        try (JsonParser parser = WHOLE.createParser(wrapped)) {
-            parser.nextToken();
-            if (!"schema".equals(parser.nextFieldName())) {
-                return new byte[0];
-            }
-            parser.nextToken();
-            parser.skipChildren();
-            boolean second = "payload".equals(parser.nextFieldName()) && parser.nextToken() == JsonToken.START_OBJECT;
-            int start = (int) parser.currentTokenLocation().getByteOffset();
-            boolean last = second && parser.skipChildren().nextToken() == JsonToken.END_OBJECT;
-            return last && start > 0 ? Arrays.copyOf(wrapped, start) : new byte[0];
-        }
-    }
+    /** For people. It need not be readable. */
+    String show(byte[] bytes);
 }

@@ -66,7 +66,7 @@ final class Ends {
     private final TopicLanes topic;
     private final String prefix;
     private final Predicate<String> isAGroup;
-    private final Documents documents = new Documents();
+    private final Documents documents;
     private final SequencedMap<String, Begun> begun = new LinkedHashMap<>();
     private LogPoints commits;
     private LogPoints uncounted;
@@ -75,9 +75,16 @@ final class Ends {
     private boolean lacksEnds;
 
     /** {@code isAGroup} tells whether a stream is that of MySQL's Group Replication. */
-    Ends(TopicLanes topic, String prefix, Predicate<String> isAGroup, LogPoints commits, LogPoints uncounted) {
+    Ends(
+            TopicLanes topic,
+            Documents documents,
+            String prefix,
+            Predicate<String> isAGroup,
+            LogPoints commits,
+            LogPoints uncounted) {
         this.isAGroup = isAGroup;
         this.topic = topic;
+        this.documents = documents;
         this.prefix = prefix;
         this.commits = commits;
         this.uncounted = uncounted;

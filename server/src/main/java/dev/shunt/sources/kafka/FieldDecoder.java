@@ -4,27 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.BigIntegerNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.sink.CountedTimes;
+import dev.shunt.sources.sink.LiteralNumbers;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import dev.shunt.value.ArrayValue;
-import dev.shunt.value.Interval;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.Type;
-import dev.shunt.value.ValueText;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.time.DateTimeException;
-import java.time.Duration;
-import java.time.Instant;
-import java.time.LocalDate;
-import java.time.LocalDateTime;
-import java.time.ZoneOffset;
-import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.Base64;
-import java.util.Locale;
 import java.util.Set;
-import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
@@ -33,7 +25,6 @@ import java.util.regex.Pattern;
  * count since 1970 may be of any unit, so without a schema the source's settings must say.
  */
 final class FieldDecoder {
-    private static final DateTimeFormatter DATE = DateTimeFormatter.ofPattern("yyyy-MM-dd", Locale.ROOT);
     private static final Pattern COUNT = Pattern.compile("-?\\d{1,19}");
     private static final Set<Type.Kind> COUNTED =
             Set.of(Type.Kind.DATE, Type.Kind.TIME, Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ);
@@ -67,7 +58,25 @@ final class FieldDecoder {
         if (type.kind().number() && value.isBigDecimal()) {
             return parse(column, LiteralNumbers.usualText(value.decimalValue()), type);
         }
+        if (spec.format() == SourceSpec.Format.AVRO
+                && schema.isObject()
+                && schema.path("name").asText().isEmpty()) {
+            return parse(column, ofAvro(column, value, schema.path("type").asText(), type), type);
+        }
         return parse(column, schema.isObject() ? described(value, schema) : undescribed(column, value, type), type);
+    }
+
+    /** For a value whose schema names no encoding. A bare long says as little of its unit as JSON's number does. */
+    private String ofAvro(int column, JsonNode value, String written, Type type) {
+        boolean isDocument = type.kind() == Type.Kind.JSONB || type.kind() == Type.Kind.JSON;
+        if (value.isNumber()) {
+            return undescribed(column, value, type);
+        }
+        require(
+                !written.equals("bytes") || !type.kind().number(),
+                "it is bytes, and its schema does not say that they are a decimal");
+        // A string holds a document, but not one that may also be a number.
+        return isDocument && written.equals("union") ? value.toString() : plain(value);
     }
 
     /** For a key that is bare text. Digits that spell no date or time are a count, as they are in a value. */
@@ -133,7 +142,7 @@ final class FieldDecoder {
                     "it is a number with no schema; set timestamps to millis, micros or nanos");
             ChronoUnit unit = ChronoUnit.valueOf(spec.timestamps().get().name());
             return kind == Type.Kind.TIME ? time(value, unit) : timestamp(value, unit);
-        } else if (kind == Type.Kind.INTERVAL && value.isNumber() && spec.format() == SourceSpec.Format.DEBEZIUM) {
+        } else if (kind == Type.Kind.INTERVAL && value.isNumber() && spec.hasDebeziumsEnvelope()) {
             return interval(value);
         } else if ((kind == Type.Kind.JSONB || kind == Type.Kind.JSON) && spec.format() == SourceSpec.Format.JSON) {
             // Debezium sends a document as a string. In plain JSON the field is the document.
@@ -144,7 +153,7 @@ final class FieldDecoder {
 
     private SourceSpec.Decimals decimals() {
         require(
-                spec.decimals().isPresent() || spec.format() == SourceSpec.Format.JSON,
+                spec.decimals().isPresent() || !spec.hasDebeziumsEnvelope(),
                 "it is a string with no schema; set decimals to precise or string, as in Debezium");
         return spec.decimals().orElse(SourceSpec.Decimals.STRING);
     }
@@ -164,33 +173,19 @@ final class FieldDecoder {
     }
 
     private static String date(JsonNode days) {
-        LocalDate date = LocalDate.ofEpochDay(count(days));
-        return day(date) + era(date);
+        return CountedTimes.date(count(days));
     }
 
     private static String timestamp(JsonNode count, ChronoUnit unit) {
-        return timestamp(Instant.EPOCH.plus(count(count), unit));
-    }
-
-    private static String timestamp(Instant instant) {
-        LocalDateTime time = LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
-        return day(time.toLocalDate()) + ' ' + time.toLocalTime() + era(time.toLocalDate());
-    }
-
-    private static String day(LocalDate date) {
-        return DATE.format(date).replace("+", "");
-    }
-
-    private static String era(LocalDate date) {
-        return date.getYear() < 1 ? " BC" : "";
+        return CountedTimes.timestamp(count(count), unit);
     }
 
     private static String time(JsonNode count, ChronoUnit unit) {
-        return ValueText.format(new Interval(0, 0, TimeUnit.MICROSECONDS.convert(Duration.of(count(count), unit))));
+        return CountedTimes.time(count(count), unit);
     }
 
     private static String interval(JsonNode micros) {
-        return ValueText.format(new Interval(0, 0, count(micros)));
+        return time(micros, ChronoUnit.MICROS);
     }
 
     private static long count(JsonNode value) {

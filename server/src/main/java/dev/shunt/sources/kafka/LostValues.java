@@ -4,7 +4,10 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.sources.compare.ZeroDates;
+import dev.shunt.sources.connector.Converters;
 import dev.shunt.sources.kafka.Documents.Document;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.sources.sink.TableFacts;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -14,11 +17,29 @@ import java.util.Set;
 import java.util.regex.Pattern;
 
 /** Knows what Debezium sends in place of a value that it cannot convert, or did under settings that it once had. */
-record LostValues(SourceSpec.Kafka spec) {
+record LostValues(SourceSpec.Kafka spec, boolean hasDefaultsForNulls) {
     private static final Set<String> PRECISE =
             Set.of("org.apache.kafka.connect.data.Decimal", "io.debezium.data.VariableScaleDecimal");
     /** An inner array of texts, as its toString gives it. */
     private static final Pattern JAVA_ARRAY = Pattern.compile("\\[+L[\\w.$]+;@\\p{XDigit}+");
+
+    static LostValues of(SourceRecord source) {
+        return new LostValues(
+                source.spec().kafka().orElseThrow(),
+                source.connectorSettings()
+                        .filter(Converters::sendDefaultsForNulls)
+                        .isPresent());
+    }
+
+    /** No value would tell, so it goes by the field's schema. */
+    void requireNullsAreSent(Target table, int column, JsonNode schema) {
+        if (hasDefaultsForNulls && schema.path("optional").asBoolean() && schema.hasNonNull("default")) {
+            throw Halt.stopped(
+                    ("column %s of %s has a default at the origin, which Apicurio's converter sends for NULL too; make"
+                                    + " the column local, or else at the origin NOT NULL or without a default, and have the connector take a new snapshot")
+                            .formatted(table.columnNames().get(column), table.name()));
+        }
+    }
 
     /** Whether this change's values are to be the origin's, and come from PostgreSQL. */
     boolean concern(Document change) {

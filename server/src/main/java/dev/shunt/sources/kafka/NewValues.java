@@ -5,6 +5,7 @@ import dev.shunt.database.ScratchMap;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.LargeTrees;
+import dev.shunt.sources.sink.SourceRecord;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.UnfilledRows;
 import dev.shunt.sources.sink.Unreadable;
@@ -41,12 +42,13 @@ final class NewValues implements UnfilledRows, AutoCloseable {
     private boolean hasLeftARow;
 
     NewValues(
-            SourceSpec.Kafka spec,
+            SourceRecord source,
             Target target,
             List<Integer> columns,
             Offsets position,
             boolean isCompacted,
             Supplier<ScratchMap> scratch) {
+        SourceSpec.Kafka spec = source.spec().kafka().orElseThrow();
         this.target = target;
         this.isCompacted = isCompacted;
         Offsets.Topic topic = position.tables().get(target.id());
@@ -55,7 +57,7 @@ final class NewValues implements UnfilledRows, AutoCloseable {
         latest = new LatestRecords(scratch.get());
         followsOrigin = !spec.followsOnlyTopics();
         absent = new AbsentFields(target, topic.name(), true, followsOrigin);
-        decoder = new RecordDecoder(spec, target, absent, false);
+        decoder = new RecordDecoder(spec, target, absent, LostValues.of(source), false);
         rowIds = new RowIds(topic.name(), topic.id());
         snapshot = position.origin().flatMap(origin -> origin.snapshots().complete());
     }
@@ -63,7 +65,7 @@ final class NewValues implements UnfilledRows, AutoCloseable {
     /** Deletions do not matter, as only the rows that the table has are filled. */
     void take(ConsumerRecord<byte[], byte[]> record) {
         if (record.value() != null) {
-            LargeTrees.inTurnIfOne(record.value(), () -> note(record));
+            LargeTrees.inTurnIf(decoder.isLarge(record), () -> note(record));
         }
     }
 

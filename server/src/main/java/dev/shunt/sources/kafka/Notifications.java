@@ -19,14 +19,15 @@ import org.apache.kafka.clients.consumer.ConsumerRecord;
 final class Notifications {
     private final TopicLanes topic;
     private final String prefix;
-    private final Documents documents = new Documents();
+    private final Documents documents;
     /** By the time at which each began. */
     private final NavigableMap<Long, SnapshotReport> snapshots = new TreeMap<>();
 
     private final NavigableSet<Long> restarts = new TreeSet<>();
     private long heardMillis;
 
-    Notifications(Map<String, String> connector, long heardMillis) {
+    Notifications(Map<String, String> connector, Documents documents, long heardMillis) {
+        this.documents = documents;
         topic = new TopicLanes(Offsets.Topic.unread(connector.get("notification.sink.topic.name"), ""), Long.MAX_VALUE);
         prefix = connector.get("topic.prefix");
         this.heardMillis = heardMillis;
@@ -75,7 +76,7 @@ final class Notifications {
                 take(notification, record.timestamp());
             }
         } catch (Unreadable _) {
-            // It is another connector's, as this one writes JSON.
+            // It is another connector's, as it is not in the format of this one.
         }
     }
 

@@ -88,7 +88,7 @@ final class OriginReader {
                                         .of(sink.target(table.getKey()), table.getValue())
                                         .isPresent()));
         Snapshots.Seen seen = origin.map(Offsets.Origin::snapshots).orElse(Snapshots.Seen.NONE);
-        notifications = new Notifications(connector, seen.heardMillis());
+        notifications = new Notifications(connector, Documents.of(spec), seen.heardMillis());
         snapshots = new Snapshots(connector, topics.values(), notifications, seen);
         overlap = new SnapshotOverlap(sink);
         liveness = new Liveness(
@@ -105,14 +105,15 @@ final class OriginReader {
         });
         ahead = origin.filter(_ -> tables.stream().anyMatch(OriginTable::isReadAgain));
         look = new OriginLook(spec, sink, connector, tables);
-        ends = openEnds(origin);
+        ends = openEnds(origin, Documents.of(spec));
         resumes = new Resumes(origin.flatMap(Offsets.Origin::pause), notifications.restarts());
         Optional<SchemaWatch.Watched> watched = origin.flatMap(Offsets.Origin::schema);
         proof = new Proof(look, tables, this::work, this::reportIfDue);
 
         schema = isPostgres
-                ? new CatalogWatch(prefix, connector.get("publication.name"), tables, snapshots, watched)
-                : new DdlWatch(prefix, tables, snapshots, watched, look);
+                ? new CatalogWatch(
+                        prefix, connector.get("publication.name"), Documents.of(spec), tables, snapshots, watched)
+                : new DdlWatch(prefix, Documents.of(spec), tables, snapshots, watched, look);
         intake = new Intake(
                 clients.consumer(),
                 clients.admin(),
@@ -166,10 +167,11 @@ final class OriginReader {
         return prefix + ".transaction";
     }
 
-    private Ends openEnds(Optional<Offsets.Origin> origin) {
+    private Ends openEnds(Optional<Offsets.Origin> origin, Documents documents) {
         if (origin.isPresent() && ahead.isEmpty()) {
             return new Ends(
                     new TopicLanes(origin.get().transactions()),
+                    documents,
                     prefix,
                     look::isAGroup,
                     origin.get().commits(),
@@ -178,6 +180,7 @@ final class OriginReader {
         String id = origin.map(known -> known.transactions().id()).orElse("");
         return new Ends(
                 new TopicLanes(Offsets.Topic.unread(transactionTopic(), id), Long.MAX_VALUE),
+                documents,
                 prefix,
                 look::isAGroup,
                 LogPoints.NONE,

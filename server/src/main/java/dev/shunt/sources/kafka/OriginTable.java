@@ -78,7 +78,7 @@ final class OriginTable {
         this.snapshots = snapshots;
         topic = isReadAgain ? new TopicLanes(start, Long.MAX_VALUE) : new TopicLanes(start);
         absent = new AbsentFields(target, start.name(), isReadAgain, true);
-        decoder = new RecordDecoder(spec, target, absent, false);
+        decoder = new RecordDecoder(spec, target, absent, LostValues.of(sink.record()), false);
         writer = new RowWriter(sink, target, decoder, holes, topic::rowIds, Optional.empty());
         changes = new TableChanges(topic, decoder, !target.hasRowId(), holes, this::stage, this::spoil);
     }
@@ -325,7 +325,7 @@ final class OriginTable {
     }
 
     private void write(Change change) {
-        LargeTrees.inTurnIfOne(change.record().value(), () -> writeOrReject(change));
+        LargeTrees.inTurnIf(decoder.isLarge(change.record()), () -> writeOrReject(change));
     }
 
     private void writeOrReject(Change change) {

@@ -4,15 +4,19 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import com.fasterxml.jackson.databind.node.NullNode;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.sources.avro.AvroReader;
 import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.ColumnMatcher.Match;
 import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.TableFacts;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -30,20 +34,30 @@ final class RecordDecoder {
     private final FieldDecoder fields;
     private final AbsentFields absent;
     private final LostValues lost;
-    private final Documents keys = new Documents();
-    private final Documents values = new Documents();
+    private final Optional<SourceSpec.Envelope> envelope;
+    private final Documents plainKeys = new JsonDocuments();
+    private final Optional<Documents> avroKeys;
+    private final Documents values;
+    private JsonNode checkedForRenames = MissingNode.getInstance();
     private Optional<Match> lastKey = Optional.empty();
     private boolean hasOtherKeys;
 
     /** {@code hasOtherKeys} is as for {@link #hasOtherKeys()}, of the records before these. */
     RecordDecoder(SourceSpec.Kafka spec, Target target, AbsentFields absent, boolean hasOtherKeys) {
+        this(spec, target, absent, new LostValues(spec, false), hasOtherKeys);
+    }
+
+    RecordDecoder(SourceSpec.Kafka spec, Target target, AbsentFields absent, LostValues lost, boolean hasOtherKeys) {
         this.target = target;
         this.absent = absent;
         this.hasOtherKeys = hasOtherKeys;
-        debezium = spec.format() == SourceSpec.Format.DEBEZIUM;
+        debezium = spec.hasDebeziumsEnvelope();
+        envelope = spec.envelope();
+        avroKeys = spec.schemaRegistry().map(AvroDocuments::new);
+        values = Documents.of(spec);
         followsOrigin = !spec.followsOnlyTopics();
         fields = new FieldDecoder(spec, target);
-        lost = new LostValues(spec);
+        this.lost = lost;
     }
 
     /** Whether some record of plain JSON has had a key that was not its row's. */
@@ -54,6 +68,34 @@ final class RecordDecoder {
     /** A tombstone's payload is null. */
     Document parse(byte[] value) {
         return value == null ? TOMBSTONE : values.parse(value);
+    }
+
+    /** Whether its value may be parsed only {@link LargeTrees#inTurn}. It is the first thing to be asked of a record. */
+    boolean isLarge(ConsumerRecord<byte[], byte[]> record) {
+        try {
+            return values.isLarge(record.value());
+        } catch (Halt halt) {
+            throw halt.state() == State.STOPPED
+                    ? new Unreadable(halt.getMessage()).stopAt(RowWriter.placeOf(record))
+                    : halt;
+        }
+    }
+
+    /** Its value, or a tombstone's key. */
+    String show(ConsumerRecord<byte[], byte[]> record) {
+        byte[] key = record.key();
+        return record.value() != null
+                ? values.show(record.value())
+                : key == null ? "" : keysLike(key).show(key);
+    }
+
+    /** A topic of Avro may have keys of JSON or bare text. */
+    private Documents keysLike(byte[] key) {
+        return avroKeys.filter(_ -> AvroReader.isFramed(key)).orElse(plainKeys);
+    }
+
+    private boolean has(SourceSpec.Envelope declared) {
+        return envelope.equals(Optional.of(declared));
     }
 
     /** The key may be null. A tombstone deletes the row that its key names. */
@@ -84,9 +126,47 @@ final class RecordDecoder {
         if (value.payload().path("__deleted").asBoolean()) {
             return new Effect.Delete(keyIn(value));
         }
-        Effect.Upsert upsert = upsert(value, absent.inSparseRow(rowIn(value)), _ -> false, false);
-        hasOtherKeys = hasOtherKeys || (key != null && !target.hasRowId() && !names(key, upsert.row(), value.schema()));
+        boolean mayLeaveOutKey = has(SourceSpec.Envelope.UPSERT) && !target.hasRowId();
+        Match match = absent.inSparseRow(rowIn(value), mayLeaveOutKey);
+        requireNoRename(match, value.schema());
+        Effect.Upsert upsert = upsert(value, match, _ -> false, false);
+        if (mayLeaveOutKey && !Collections.disjoint(match.lacking(), target.keyColumns())) {
+            Object[] named = keyOf(key, value.schema())
+                    .orElseThrow(() -> new Unreadable("neither its value nor its key has the table's key"));
+            target.keyColumns().stream()
+                    .filter(match.lacking()::contains)
+                    .forEach(column -> upsert.row()[column] = named[column]);
+        }
+        hasOtherKeys = hasOtherKeys
+                || (key != null
+                        && !target.hasRowId()
+                        && !has(SourceSpec.Envelope.NONE)
+                        && !names(key, upsert.row(), value.schema()));
         return upsert;
+    }
+
+    /** A column would take its default from here on, if its field has become an alias of another. */
+    @SuppressWarnings("ReferenceEquality")
+    private void requireNoRename(Match match, JsonNode schema) {
+        if (match.lacking().isEmpty() || schema == checkedForRenames) {
+            return;
+        }
+        for (JsonNode field : schema.path("fields")) {
+            for (JsonNode alias : field.path("aliases")) {
+                for (int column : match.lacking()) {
+                    if (target.matcher().feeds(alias.asText(), column)) {
+                        throw Halt.stopped(
+                                "the field %1$s is now called %2$s; declare columns.%3$s.%4$s = [\"%1$s\", \"%2$s\"]"
+                                        .formatted(
+                                                alias.asText(),
+                                                field.path("field").asText(),
+                                                target.name(),
+                                                target.columnNames().get(column)));
+                    }
+                }
+            }
+        }
+        checkedForRenames = schema;
     }
 
     private Effect change(ConsumerRecord<byte[], byte[]> record, Document value) {
@@ -119,9 +199,9 @@ final class RecordDecoder {
         };
     }
 
-    private static JsonNode rowIn(Document row) {
+    private JsonNode rowIn(Document row) {
         if (!row.payload().isObject()) {
-            throw new Unreadable("its row is not a JSON object");
+            throw new Unreadable("its row is not " + (avroKeys.isPresent() ? "a record" : "a JSON object"));
         }
         return row.payload();
     }
@@ -139,6 +219,7 @@ final class RecordDecoder {
                 continue;
             }
             Document field = record.part(match.field(column));
+            lost.requireNullsAreSent(target, column, field.schema());
             if (Placeholders.isOne(field.payload())) {
                 unchanged.add(column);
                 continue;
@@ -168,7 +249,9 @@ final class RecordDecoder {
     }
 
     private Object[] deletedBy(byte[] key, JsonNode rowSchema) {
-        if (target.hasRowId()) {
+        if (has(SourceSpec.Envelope.NONE)) {
+            throw new Unreadable("it has no value, which deletes a row only with envelope = \"upsert\"");
+        } else if (target.hasRowId()) {
             throw new Unreadable("it deletes a row, but " + target.name() + " has no key to find it by");
         } else if (key == null && !debezium) {
             throw new Unreadable("it deletes a row, but has no key");
@@ -192,28 +275,33 @@ final class RecordDecoder {
     }
 
     private Halt anotherKey(byte[] key) {
-        String shown = key == null ? "none" : new String(key, StandardCharsets.UTF_8);
+        String shown = key == null ? "none" : keysLike(key).show(key);
         if (shown.startsWith("{\"schema\"") && shown.contains("\"payload\":")) {
             shown = shown.substring(shown.lastIndexOf("\"payload\":") + "\"payload\":".length(), shown.length() - 1);
         }
         return Halt.stopped(
                 ("the key of %s is (%s), but that of a record for it is %s; the table needs its topic's key,"
-                                + " as JSON, and a view can give it another")
-                        .formatted(target.name(), String.join(", ", target.keyNames()), shown));
+                                + " as %s, and a view can give it another")
+                        .formatted(
+                                target.name(),
+                                String.join(", ", target.keyNames()),
+                                shown,
+                                avroKeys.isPresent() ? "Avro or JSON" : "JSON"));
     }
 
     /**
-     * A key is an object of just the key's columns. If there is only one, it may also be its value, as JSON or bare text. Empty if
+     * A key is an object of just the key's columns. If there is only one, it may also be its value, as Avro, JSON or bare text. Empty if
      * it is neither. One that has no schema is read by the row's.
      */
     Optional<Object[]> keyOf(byte[] key, JsonNode rowSchema) {
-        if (key == null) {
+        if (key == null || has(SourceSpec.Envelope.NONE)) {
             return Optional.empty();
         }
+        Documents keys = keysLike(key);
         var row = new Object[target.columns().size()];
         int first = target.keyColumns().getFirst();
         boolean isSingle = target.keyColumns().size() == 1;
-        if (isSingle && (key.length == 0 || (key[0] != '{' && key[0] != '"'))) {
+        if (isSingle && keys instanceof JsonDocuments && (key.length == 0 || (key[0] != '{' && key[0] != '"'))) {
             String text = new String(key, StandardCharsets.UTF_8);
             if (!Arrays.equals(text.getBytes(StandardCharsets.UTF_8), key)) {
                 throw new Unreadable("its key is not UTF-8");

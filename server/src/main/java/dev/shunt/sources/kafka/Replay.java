@@ -2,6 +2,7 @@ package dev.shunt.sources.kafka;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.database.ScratchMap;
 import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.Halt;
@@ -167,6 +168,9 @@ final class Replay implements AutoCloseable {
             }
             writer.write(record, value, upsert);
         } catch (Halt gap) {
+            if (gap.state() != State.STOPPED) {
+                throw gap;
+            }
             lacking = lacking.or(() -> Optional.of(sink.scratchMap()));
             lacking.orElseThrow().put(target.delete(key).key(), gap.getMessage().getBytes(UTF_8));
         }

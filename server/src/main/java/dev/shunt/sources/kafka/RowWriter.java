@@ -9,7 +9,6 @@ import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.StaleRows.Excuses;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -145,8 +144,7 @@ final class RowWriter {
 
     /** Stops the source if it has no table of rejects. */
     void reject(ConsumerRecord<byte[], byte[]> record, Unreadable why) {
-        byte[] shown = record.value() != null ? record.value() : record.key();
-        sink.reject(target, placeOf(record), shown == null ? "" : new String(shown, StandardCharsets.UTF_8), why);
+        sink.reject(target, placeOf(record), decoder.show(record), why);
         if (target.hasRowId()) {
             sink.markStale(target, keyOfRejected(record), excusesOf(record));
         } else {

@@ -37,7 +37,7 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
     final List<OriginTable> tables;
     final String prefix;
     final Snapshots snapshots;
-    final Documents documents = new Documents();
+    final Documents documents;
 
     private final TopicLanes topic;
     /** It is replaced and never changed, as positions share it. */
@@ -49,8 +49,15 @@ abstract sealed class SchemaWatch permits CatalogWatch, DdlWatch {
     private boolean areColumnsChecked;
     private Optional<Watched> state = Optional.empty();
 
-    SchemaWatch(String prefix, String name, List<OriginTable> tables, Snapshots snapshots, Optional<Watched> start) {
+    SchemaWatch(
+            String prefix,
+            String name,
+            Documents documents,
+            List<OriginTable> tables,
+            Snapshots snapshots,
+            Optional<Watched> start) {
         this.prefix = prefix;
+        this.documents = documents;
         this.tables = tables;
         this.snapshots = snapshots;
         described = new TreeMap<>(start.map(Watched::tables).orElse(Map.of()));

@@ -55,7 +55,12 @@ final class TopicFill implements AutoCloseable {
                 .toList();
         isInSight = !widened.isEmpty();
         values = new NewValues(
-                spec, target, isInSight ? widened : target.hiddenColumns(), position, isCompacted, sink::scratchMap);
+                sink.record(),
+                target,
+                isInSight ? widened : target.hiddenColumns(),
+                position,
+                isCompacted,
+                sink::scratchMap);
     }
 
     String describe() {

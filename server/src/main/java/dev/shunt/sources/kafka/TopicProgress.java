@@ -166,7 +166,7 @@ final class TopicProgress {
         if (record.offset() >= endOf(record.partition())) {
             return;
         }
-        LargeTrees.inTurnIfOne(record.value(), () -> land(record));
+        LargeTrees.inTurnIf(decoder.isLarge(record), () -> land(record));
         next.put(record.partition(), record.offset() + 1);
         last.note(record);
     }

@@ -26,7 +26,7 @@ public final class TopicSample {
         try {
             Consumer<byte[], byte[]> consumer = Consumers.open(spec, source + "-fill");
             try {
-                return time(consumer, topic);
+                return time(consumer, topic, Documents.of(spec));
             } finally {
                 Clients.close(consumer);
             }
@@ -35,7 +35,7 @@ public final class TopicSample {
         }
     }
 
-    private static OriginSpeed time(Consumer<byte[], byte[]> consumer, String topic) {
+    private static OriginSpeed time(Consumer<byte[], byte[]> consumer, String topic, Documents documents) {
         List<TopicPartition> partitions = consumer.partitionsFor(topic, PATIENCE).stream()
                 .map(partition -> new TopicPartition(topic, partition.partition()))
                 .toList();
@@ -43,13 +43,13 @@ public final class TopicSample {
         consumer.beginningOffsets(partitions, PATIENCE).forEach(consumer::seek);
         Map<TopicPartition, Long> ends = consumer.endOffsets(partitions, PATIENCE);
         long all = unread(consumer, ends);
-        var documents = new Documents();
         long start = System.nanoTime();
         for (long left = all;
                 left > 0 && System.nanoTime() - start < (left == all ? PATIENCE : ENOUGH).toNanos();
                 left = unread(consumer, ends)) {
             Polls.takeFew(consumer, POLL)
-                    .forEach(record -> LargeTrees.inTurnIfOne(record.value(), () -> parse(record, documents)));
+                    .forEach(record ->
+                            LargeTrees.inTurnIf(documents.isLarge(record.value()), () -> parse(record, documents)));
         }
         return new OriginSpeed(
                 (System.nanoTime() - start) / 1e9 / Math.max(1, all - unread(consumer, ends)), OptionalLong.of(all));

@@ -1,15 +1,11 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.admin.SourceSpec;
-import dev.shunt.algebra.SourceFile;
-import dev.shunt.sql.GraphReader;
-import dev.shunt.value.SqlException;
+import dev.shunt.sources.sink.TableText;
 import java.sql.SQLException;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.HashMap;
-import java.util.List;
-import java.util.Map;
 import java.util.SortedMap;
 import java.util.TreeMap;
 
@@ -48,7 +44,8 @@ public final class TableImport {
         var types = new HashMap<String, String>();
         for (String[] column : server.query(TYPES, origin[0])) {
             types.put(
-                    column[0], (isKnown(column[2]) ? column[2] : "text") + (column[1].equals("t") ? " NOT NULL" : ""));
+                    column[0],
+                    (TableText.isType(column[2]) ? column[2] : "text") + (column[1].equals("t") ? " NOT NULL" : ""));
         }
         var lines = new ArrayList<String>();
         for (String column : Origin.sentColumns(server, origin)) {
@@ -61,33 +58,19 @@ public final class TableImport {
         if (key.isEmpty()) {
             throw Origin.lacksKey(table, source.tables().get(table));
         }
-        lines.add("PRIMARY KEY (%s)".formatted(String.join(", ", key)));
         var name = new ArrayList<String>();
-        for (String part : table.split("\\.", 2)) {
+        for (String part : TableText.partsOf(table)) {
             name.add(quote(part));
         }
-        return "CREATE TABLE %s (\n    %s\n);\n".formatted(String.join(".", name), String.join(",\n    ", lines));
+        return TableText.of(name, lines, key);
     }
 
     private String nameOf(String table, String onServer) throws SQLException {
-        return quote(source.mappedColumnsOf(table).entrySet().stream()
-                .filter(mapping -> mapping.getValue().contains(onServer))
-                .map(Map.Entry::getKey)
-                .findFirst()
-                .orElse(onServer));
+        return quote(source.columnFor(table, onServer));
     }
 
     /** Only if it needs that. */
     private String quote(String name) throws SQLException {
         return server.query("SELECT quote_ident(?)", name).getFirst()[0];
-    }
-
-    private static boolean isKnown(String type) {
-        try {
-            var _ = new GraphReader().read(List.of(new SourceFile("type", "CREATE TABLE t (c %s);".formatted(type))));
-            return true;
-        } catch (SqlException _) {
-            return false;
-        }
     }
 }

@@ -115,7 +115,7 @@ public final class ColumnMatcher {
     }
 
     /** Whether the column would come from this field, if the origin had no other. */
-    boolean feeds(String field, int column) {
+    public boolean feeds(String field, int column) {
         return match(List.of(field)).field(column) != null;
     }
 

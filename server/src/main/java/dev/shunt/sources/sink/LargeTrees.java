@@ -9,11 +9,10 @@ import java.util.function.Supplier;
  * record says little. Large ones are made one at a time in the whole process, and the largest not at all.
  */
 public final class LargeTrees {
-    private static final int MOST_PARTS_WITHOUT_A_TURN = 10_000;
+    public static final int MOST_PARTS_WITHOUT_A_TURN = 10_000;
 
     /** A part takes about 64 bytes. A million is about what fits a row. */
-    private static final long MOST_PARTS =
-            Math.max(1 << 20, Runtime.getRuntime().maxMemory() / 8 / 64);
+    public static final long MOST_PARTS = Math.max(1 << 20, Runtime.getRuntime().maxMemory() / 8 / 64);
 
     private static final ReentrantLock TURN = new ReentrantLock(true);
 
@@ -39,17 +38,17 @@ public final class LargeTrees {
         return !exceeds(MOST_PARTS, text.length(), text::charAt);
     }
 
-    static String tooMany() {
+    public static String tooMany() {
         return "it has over %d keys, values and brackets, and a node with this much memory parses no more"
                 .formatted(MOST_PARTS);
     }
 
-    /** Runs work on this JSON, which must not keep its tree. */
-    public static void inTurnIfOne(byte[] json, Runnable work) {
-        if (isOne(json)) {
+    /** The work must not keep its tree. */
+    public static void inTurnIf(boolean isLarge, Runnable work) {
+        if (isLarge) {
             var _ = inTurn(() -> {
                 work.run();
-                return json;
+                return work;
             });
         } else {
             work.run();

@@ -40,7 +40,7 @@ public final class Unreadable extends RuntimeException {
                         + " origin send the table's rows again, and run shunt reset-source");
     }
 
-    Halt stopAt(String place) {
+    public Halt stopAt(String place) {
         return Halt.stopped("cannot read the record at %s: %s".formatted(place, getMessage()));
     }
 }

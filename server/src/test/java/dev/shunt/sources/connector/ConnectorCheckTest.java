@@ -43,7 +43,7 @@ class ConnectorCheckTest {
     private Path folder;
 
     private String table = "CREATE TABLE orders (id NUMERIC PRIMARY KEY, total NUMERIC NOT NULL);";
-    private final Map<String, String> kafka = new HashMap<>(Map.of("brokers", "", "format", "debezium"));
+    private final Map<String, Object> kafka = new HashMap<>(Map.of("brokers", "", "format", "debezium"));
 
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
@@ -143,6 +143,22 @@ class ConnectorCheckTest {
                 .isEmpty();
         assertThat(check("c.properties", mysql + "enable.time.adjuster=false"))
                 .isInstanceOf(ConnectorCheck.Passed.class);
+    }
+
+    @Test
+    void avroNeedsAConverterThatKeepsNullsAndFramesAsConfluents() throws IOException {
+        kafka.putAll(Map.of(
+                "format", "avro", "envelope", "debezium", "schema_registry", Map.of("url", "http://127.0.0.1:1")));
+        String confluent = "value.converter=io.confluent.connect.avro.AvroConverter";
+        String nulls = "value.converter.ignore.default.for.nullables=true";
+        assertThat(check("c.properties", FAITHFUL).toString()).contains("set " + confluent + ", " + nulls + ".");
+        assertThat(check("c.properties", FAITHFUL + confluent + "\n" + nulls))
+                .isInstanceOf(ConnectorCheck.Passed.class);
+        assertThat(check(
+                                "c.properties",
+                                FAITHFUL + "value.converter=io.apicurio.registry.utils.converter.AvroConverter")
+                        .toString())
+                .contains("as-confluent=true", "headers.enabled=false", "use-id=contentId");
     }
 
     @Test

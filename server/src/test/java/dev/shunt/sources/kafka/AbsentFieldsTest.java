@@ -70,12 +70,13 @@ class AbsentFieldsTest {
 
     @Test
     void plainJsonNeedsEachFieldInSomeRecord() {
-        absent.inSparseRow(json("{'noise': 1}"));
+        absent.inSparseRow(json("{'noise': 1}"), false);
         assertThat(absent.isSettled()).isTrue();
-        absent.inSparseRow(json("{'id': 1}"));
+        absent.inSparseRow(json("{'id': 1}"), false);
         assertThatThrownBy(absent::requireSettled).hasMessageContaining("has no v");
-        assertThat(absent.inSparseRow(json("{'id': 2, 'V': null}")).field(1)).isEqualTo("V");
-        absent.inSparseRow(json("{'id': 3}"));
+        assertThat(absent.inSparseRow(json("{'id': 2, 'V': null}"), false).field(1))
+                .isEqualTo("V");
+        absent.inSparseRow(json("{'id': 3}"), false);
         assertThat(absent.isSettled()).isTrue();
     }
 

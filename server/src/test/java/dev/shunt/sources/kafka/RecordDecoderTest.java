@@ -206,7 +206,7 @@ class RecordDecoderTest {
     @ValueSource(strings = {"\"a\"", "{\"version\":1}"})
     void aRowOfASchemaAndAPayloadIsNoWrapper(String schema) {
         String row = "{\"schema\":" + schema + ",\"payload\":{\"id\":2}}";
-        assertThat(new Documents().parse(row.getBytes(UTF_8)).payload()).hasToString(row);
+        assertThat(new JsonDocuments().parse(row.getBytes(UTF_8)).payload()).hasToString(row);
     }
 
     @ParameterizedTest
@@ -278,6 +278,14 @@ class RecordDecoderTest {
     }
 
     private static RecordDecoder decoder(Format format, Type key, Type type, Decimals decimals, Timestamps timestamps) {
+        return decoder(
+                new SourceSpec.Kafka(
+                        "", format, Optional.empty(), Optional.ofNullable(decimals), Optional.ofNullable(timestamps)),
+                key,
+                type);
+    }
+
+    static RecordDecoder decoder(SourceSpec.Kafka spec, Type key, Type type) {
         List<Expression.Constant> nulls =
                 List.of(new Expression.Constant(null, key), new Expression.Constant(null, type));
         List<ColumnDefinition> columns = List.of(
@@ -288,11 +296,6 @@ class RecordDecoderTest {
                 new Store.Table(new StoreId(1), List.of(0), nulls),
                 List.of(0, 1));
         var target = new Target(table);
-        return new RecordDecoder(
-                new SourceSpec.Kafka(
-                        "", format, Optional.empty(), Optional.ofNullable(decimals), Optional.ofNullable(timestamps)),
-                target,
-                new AbsentFields(target, "t", true),
-                false);
+        return new RecordDecoder(spec, target, new AbsentFields(target, "t", true), false);
     }
 }

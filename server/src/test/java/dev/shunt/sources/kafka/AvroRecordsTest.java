@@ -1,0 +1,188 @@
+package dev.shunt.sources.kafka;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import dev.shunt.admin.Json;
+import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.SourceFile;
+import dev.shunt.codec.Feature;
+import dev.shunt.sources.avro.FakeRegistry;
+import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.sql.GraphReader;
+import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.apache.kafka.clients.consumer.ConsumerRecord;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** The table is {@code (id INT PRIMARY KEY, v TYPE)}. */
+class AvroRecordsTest {
+    private static final String ID = "{'name':'id','type':'int'}";
+
+    private final FakeRegistry registry = new FakeRegistry();
+    private final Map<String, Object> settings = new HashMap<>();
+
+    @AfterEach
+    void stop() {
+        registry.close();
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            numeric     | {'type':'bytes','logicalType':'decimal','precision':9,'scale':3} | '09'   | 12.345
+            numeric     | {'type':'fixed','name':'F','size':2,'logicalType':'decimal','precision':4,'scale':1} | 'ÿþ' | -0.2
+            text        | {'type':'bytes','logicalType':'decimal','precision':2,'scale':9} | 'a'    | 0.000000097
+            numeric     | {'type':'bytes','logicalType':'big-decimal'}      | '\\u0002a\\u0002'      | 9.7
+            numeric     | 'string'                                          | '1234'                | 1234
+            numeric     | {'type':'bytes','connect.name':'org.apache.kafka.connect.data.Decimal','connect.parameters':{'scale':'3'}} | '09' | 12.345
+            date        | {'type':'int','logicalType':'date'}               | -719163               | 0001-12-31 BC
+            date        | 'int'                                             | 19783                 | 2024-03-01
+            time        | {'type':'int','logicalType':'time-millis'}        | 3600500               | 01:00:00.5
+            time        | {'type':'long','logicalType':'time-micros'}       | 86399999999           | 23:59:59.999999
+            timestamptz | {'type':'long','logicalType':'timestamp-millis'}  | 1709254923456         | 2024-03-01 01:02:03.456+00
+            timestamptz | {'type':'long','logicalType':'timestamp-millis'}  | 253402300800000       | 10000-01-01 00:00:00+00
+            timestamp   | {'type':'long','logicalType':'timestamp-micros'}  | -1                    | 1969-12-31 23:59:59.999999
+            timestamp   | {'type':'long','logicalType':'local-timestamp-nanos'} | 1709254923456789000 | 2024-03-01 01:02:03.456789
+            timestamp   | {'type':'long','logicalType':'timestamp-millis','connect.name':'org.apache.kafka.connect.data.Timestamp'} | 1000 | 1970-01-01 00:00:01
+            timestamp   | ['null',{'type':'long','connect.name':'io.debezium.time.MicroTimestamp'}] | {'long':1000} | 1970-01-01 00:00:00.001
+            timestamp   | ['string',{'type':'long','logicalType':'timestamp-millis'}] | {'long':1000} | 1970-01-01 00:00:01
+            interval    | {'type':'fixed','name':'F','size':12,'logicalType':'duration'} | 'a\\u0000\\u0000\\u0000\\u0002\\u0000\\u0000\\u0000d\\u0000\\u0000\\u0000' | 8 years 1 mon 2 days 00:00:00.1
+            uuid        | {'type':'fixed','name':'F','size':16,'logicalType':'uuid'} | '0123456789abcdef' | 30313233-3435-3637-3839-616263646566
+            real        | 'float'                                           | 1.1                   | 1.1
+            bigint      | 'long'                                            | 9007199254740993      | 9007199254740993
+            text        | ['null','string']                                 | null                  |
+            text        | ['string','null']                                 | {'string':'é'}        | é
+            text        | {'type':'enum','name':'E','symbols':['A','B']}    | 'B'                   | B
+            text        | 'bytes'                                           | 'abc'                 | YWJj
+            date[]      | {'type':'array','items':['null',{'type':'int','logicalType':'date'}]} | [{'int':1},null] | {1970-01-02,NULL}
+            jsonb       | 'string'                                          | '[1]'                 | [1]
+            jsonb       | ['int','string']                                  | {'string':'1'}        | "1"
+            jsonb       | {'type':'map','values':{'type':'bytes','logicalType':'decimal','precision':9,'scale':2}} | {'a':'d'} | {"a": 1.00}
+            jsonb       | {'type':'record','name':'N','fields':[{'name':'at','type':{'type':'long','logicalType':'timestamp-millis'}}]} | {'at':0} | {"at": "1970-01-01T00:00:00Z"}
+            """)
+    void aValueIsReadAsItsSchemaSays(String column, String type, String value, String expected) {
+        assertThat(rowOf(decoder("none", column), null, withV(type, value))).containsExactly("1", expected);
+    }
+
+    @Test
+    void nothingIsGuessed() {
+        byte[] count = withV("'long'", "1000");
+        assertThatThrownBy(() -> rowOf(decoder("none", "timestamp"), null, count))
+                .hasMessageContaining("set timestamps");
+        settings.put("timestamps", "millis");
+        assertThat(rowOf(decoder("none", "timestamp"), null, count)).contains("1970-01-01 00:00:01");
+        // In Base64 these are "1234".
+        assertThatThrownBy(() -> rowOf(decoder("none", "numeric"), null, withV("'bytes'", "'×mø'")))
+                .isInstanceOf(Unreadable.class)
+                .hasMessageContaining("it is bytes");
+    }
+
+    @Test
+    void anUpsertsKeyIsAvroOrJsonOrTextAndNeedNotBeInItsValue() {
+        RecordDecoder decoder = decoder("upsert", "int");
+        byte[] keyless = registry.write(record("{'name':'v','type':'int'}"), "{'v':5}");
+        for (byte[] key : List.of(
+                registry.write(record(ID), "{'id':7}"),
+                registry.write("'long'", "7"),
+                "{\"id\":7}".getBytes(UTF_8),
+                "7".getBytes(UTF_8))) {
+            assertThat(rowOf(decoder, key, keyless)).containsExactly("7", "5");
+            assertThat(((Effect.Delete) decode(decoder, key, null)).key()[0]).isEqualTo(7L);
+        }
+        assertThatThrownBy(() -> decode(decoder, null, keyless)).isInstanceOf(Unreadable.class);
+    }
+
+    @Test
+    void withoutAnEnvelopeKeysMeanNothing() {
+        RecordDecoder decoder = decoder("none", "int");
+        byte[] unknown = {0, 0, 0, 1, 1};
+        assertThat(rowOf(decoder, unknown, withV("'int'", "5"))).containsExactly("1", "5");
+        assertThat(decoder.hasOtherKeys()).isFalse();
+        assertThatThrownBy(() -> decode(decoder, "1".getBytes(UTF_8), null))
+                .isInstanceOf(Unreadable.class)
+                .hasMessageContaining("upsert");
+    }
+
+    @Test
+    void aRenamedFieldStopsTheSource() {
+        byte[] renamed = registry.write(record(ID + ",{'name':'w','type':'int','aliases':['v']}"), "{'id':1,'w':5}");
+        assertThatThrownBy(() -> decode(decoder("none", "int"), null, renamed))
+                .isInstanceOf(Halt.class)
+                .hasMessageContaining("columns.t.v = [\"v\", \"w\"]");
+    }
+
+    @Test
+    void aLargeTreeWaitsForItsTurnAndTheLargestIsUnreadable() {
+        RecordDecoder decoder = decoder("none", "jsonb");
+        String nulls = record(ID + ",{'name':'v','type':{'type':'array','items':'null'}}");
+        byte[] large = registry.frame(nulls, "02" + "c0b802" + "00");
+        assertThat(decoder.isLarge(new ConsumerRecord<>("t", 0, 0, null, large)))
+                .isTrue();
+        assertThat(decoder.parse(large).payload().path("v")).hasSize(20_000);
+        assertThatThrownBy(() -> decoder.parse(registry.frame(nulls, "02" + "feffffff0f" + "00")))
+                .isInstanceOf(Unreadable.class)
+                .hasMessageContaining("parses no more");
+    }
+
+    @Test
+    void aRejectedRecordIsShownAsWellAsItCanBe() {
+        RecordDecoder decoder = decoder("upsert", "int");
+        assertThat(Stream.of(withV("'string'", "'x'"), "plain".getBytes(UTF_8), new byte[] {1, -1})
+                        .map(value -> decoder.show(new ConsumerRecord<>("t", 0, 0, null, value))))
+                .containsExactly("{\"id\":1,\"v\":\"x\"}", "plain", "\\x01ff");
+    }
+
+    @Test
+    void theLastReleaseIsNeverSentSuchADeclaration() {
+        assertThat(Feature.newerThan(5, spec("none"))).isPresent();
+    }
+
+    private static String record(String fields) {
+        return "{'type':'record','name':'R','fields':[" + fields + "]}";
+    }
+
+    private byte[] withV(String type, String value) {
+        return registry.write(record(ID + ",{'name':'v','type':" + type + "}"), "{'id':1,'v':" + value + "}");
+    }
+
+    private static Stream<String> rowOf(RecordDecoder decoder, byte[] key, byte[] value) {
+        return Stream.of(((Effect.Upsert) decode(decoder, key, value)).row()).map(ValueText::format);
+    }
+
+    private static Effect decode(RecordDecoder decoder, byte[] key, byte[] value) {
+        return decoder.decode(new ConsumerRecord<>("t", 0, 0, key, value), decoder.parse(value));
+    }
+
+    private SourceSpec.Kafka spec(String envelope) {
+        settings.putAll(Map.of(
+                "brokers",
+                "",
+                "format",
+                "avro",
+                "envelope",
+                envelope,
+                "schema_registry",
+                Map.of("url", registry.url())));
+        return Json.read(Json.write(settings), SourceSpec.Kafka.class);
+    }
+
+    private RecordDecoder decoder(String envelope, String column) {
+        Type type = new GraphReader()
+                .read(List.of(new SourceFile("t", "CREATE TABLE t (v %s);".formatted(column))))
+                .tables()
+                .getFirst()
+                .columns()
+                .getFirst()
+                .type();
+        return RecordDecoderTest.decoder(spec(envelope), Type.INT, type);
+    }
+}
