@@ -15,3 +15,7 @@ CREATE MATERIALIZED VIEW v AS SELECT to_char(at, 'RM') FROM t;
 CREATE MATERIALIZED VIEW v AS SELECT date_trunc('fortnight', at) FROM t;
 --: apply fails
 CREATE MATERIALIZED VIEW v AS SELECT id FROM t WHERE at::TEXT !~ '(a)\1';
+--: apply fails
+CREATE MATERIALIZED VIEW v AS SELECT to_char(id, '9.99EEEE') FROM t;
+--: apply fails
+CREATE MATERIALIZED VIEW v AS SELECT to_char(id, '9.9.9') FROM t;

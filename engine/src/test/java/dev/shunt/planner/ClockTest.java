@@ -54,6 +54,9 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
             "SELECT kind, count(*) FROM events WHERE at > now() - INTERVAL '1 hour' AND at <= now() GROUP BY kind",
             "SELECT kind, count(*) FROM events WHERE now() - INTERVAL '2 days' > local GROUP BY kind",
             "SELECT kind, count(*) FROM events WHERE at >= current_date - INTERVAL '1 day' GROUP BY kind",
+            "SELECT kind, count(*) FILTER (WHERE now() - at > INTERVAL '14 s') AS idle FROM events GROUP BY kind",
+            "SELECT kind, max(id) FROM events WHERE INTERVAL '1 mon -29 days' >= localtimestamp - local AND at - now() < INTERVAL '1 min' GROUP BY kind",
+            "SELECT now() - at BETWEEN INTERVAL '3 s' AND INTERVAL '1 day', count(*) FROM events WHERE extract(epoch FROM now() - at) < 3600 GROUP BY 1",
             "SELECT day < now() AS past, count(*) FROM events GROUP BY 1",
             "SELECT name, count(*) FILTER (WHERE at > now()) AS later, sum(id) FROM events, kinds WHERE events.kind = kinds.kind GROUP BY name",
             "SELECT kind, avg(current_date - day), max(extract(year FROM now()) - id) FROM events GROUP BY kind",
@@ -97,6 +100,7 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
     @ValueSource(
             strings = {
                 "SELECT kind, count(*) FROM events WHERE at > now() - INTERVAL '2 days' GROUP BY kind",
+                "SELECT kind, count(*) FROM events WHERE now() - at < INTERVAL '2 days' GROUP BY kind",
                 "SELECT kind, max(id) FROM events WHERE current_date - 2 <= day GROUP BY kind",
                 "SELECT name, count(*) FROM events JOIN kinds USING (kind) WHERE local BETWEEN date_trunc('day', localtimestamp) AND localtimestamp GROUP BY name",
                 "SELECT name, count(id) FROM kinds k LEFT JOIN events e ON e.kind = k.kind AND at >= now() - INTERVAL '1 hour' GROUP BY name",
@@ -136,6 +140,15 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
             assertThat(stored.get(3)).as("once all rows are past").isLessThan(50);
             assertThat(stored.getLast()).as("after the clocks have gone back").isGreaterThan(stored.getFirst());
         }
+    }
+
+    @Test
+    void aStoredAgeWaitsForTheClustersLevel() {
+        var graph = graph("CREATE VIEW v AS SELECT count(*) FROM events WHERE now() - at > INTERVAL '1 day'");
+
+        assertThatThrownBy(() ->
+                        new Planner(() -> 5, Optional::empty).plan(GraphVersion.EMPTY, graph, PlannerRig.USUAL, 1))
+                .hasMessageContaining("every second");
     }
 
     @Test
@@ -252,6 +265,8 @@ INSERT INTO events SELECT n, n % 5, t, t, t FROM (SELECT n, nullif(TIMESTAMPTZ '
                 }
                 rig.fill();
                 rig.swap(plan);
+                // The rig numbers a store's accumulators as its last epoch did.
+                rig.epoch(List.of(), 0);
                 assertAgrees(rig, postgres, query, time);
             }
         }

@@ -77,3 +77,8 @@ SELECT »staging.t.id FROM t
 SELECT »public.t.id FROM t AS t
 SELECT »public.t.* FROM staging.t
 DELETE FROM staging.t WHERE »public.t.id = 1
+SELECT * FROM »jsonb_to_recordset('[]')
+SELECT * FROM »jsonb_to_recordset('[]') AS r (a INT, a INT)
+SELECT * FROM t, »jsonb_to_recordset(a) AS r (x INT)
+SELECT * FROM »unnest(ARRAY[1]) AS r (x INT)
+SELECT »percentile_cont(ARRAY[0.5, 2]) WITHIN GROUP (ORDER BY a) FROM t

@@ -240,3 +240,23 @@ SELECT * FROM (SELECT id::char(3) AS k, sum(10 / (id - 1)) FROM t GROUP BY 1) q 
 SELECT * FROM (SELECT id::char(3) AS k, sum(10 / (id - 1)) FROM t GROUP BY 1) q WHERE k LIKE '2%' -- not a view
 SELECT * FROM (SELECT id::real AS k, sum(10 / (id - 1)) FROM t GROUP BY 1) q WHERE k > 1.5 -- not a view
 SELECT * FROM (SELECT id::float8 AS k, sum(10 / (id - 1)) FROM t GROUP BY 1) q WHERE abs(k) > 1.5 -- not a view
+-- Writing JSON, and reading it as rows
+SELECT f, json_agg(s ORDER BY id), json_agg(json_build_object('id', id, 'n', n, 'd', d) ORDER BY a, id), json_agg(ARRAY[a, b] ORDER BY id) FILTER (WHERE id > 1) FROM t GROUP BY f
+SELECT json_agg(DISTINCT a), jsonb_agg(DISTINCT s ORDER BY s DESC), json_agg(DISTINCT d), json_agg(id) FILTER (WHERE false), json_object_agg(id, a) FILTER (WHERE false) FROM t
+SELECT f, json_object_agg(id, s ORDER BY id), jsonb_object_agg(coalesce(a, 0), n ORDER BY id), json_object_agg(s, d ORDER BY id) FILTER (WHERE s IS NOT NULL) FROM t GROUP BY f
+SELECT id, json_agg(a) OVER (ORDER BY id ROWS 1 PRECEDING), json_object_agg(id, s) OVER (ORDER BY id), jsonb_object_agg(id, f) OVER (PARTITION BY a) FROM t
+SELECT id, to_json(t), row_to_json(t.*), to_jsonb(t), json_build_object('row', t, 'id', id), jsonb_build_array(t) FROM t
+SELECT t.id, json_agg(u ORDER BY u.id), jsonb_agg(u.* ORDER BY u.id), json_agg(to_json(u) ORDER BY u.id), json_object_agg(coalesce(u.id, 0), u ORDER BY u.id) FROM t LEFT JOIN u ON u.a = t.a GROUP BY t.id
+SELECT to_json(t), to_json(u) FROM t FULL JOIN u USING (id)
+SELECT id, (SELECT json_agg(o) FROM (SELECT j, z FROM w WHERE k = t.id ORDER BY j DESC) o), (SELECT to_json(t)) FROM t
+SELECT to_json(a) FROM t a
+SELECT id, r.* FROM t, jsonb_to_recordset(jsonb_build_array(to_jsonb(t), '{"a": "7", "n": 1.005, "s": [1], "l": "{3}"}'::jsonb, '{"l": [1, null], "s": null}'::jsonb)) AS r (a INT, n NUMERIC(9, 2), s TEXT, d DATE, f BOOLEAN, l INT[])
+SELECT t.id, r.* FROM t LEFT JOIN json_to_recordset(CASE WHEN a > 1 THEN json_build_array(t, t) END) r (s JSON, "n" JSONB, b DOUBLE PRECISION) ON true
+SELECT id, x, y, z FROM t, json_to_record(CASE WHEN f THEN '{"x": "\u0041", "y": { "a" : 1 }, "z": 1, "z": 1e1}'::json END) AS (x JSON, y TEXT, z CHAR(4))
+SELECT * FROM jsonb_to_record('{"a": null, "b": "x", "c": [], "e": ["2024-01-02"]}') AS r (a JSONB, b JSON, c TEXT[], e DATE[])
+-- Formats, and arrays of percentiles
+SELECT format('%s (%I, %L)', s, id, d), to_char(n, 'FM999,990.00'), to_char(a, '009S'), substring(s FROM '[a-z]') FROM t
+SELECT to_char(sum(n), '9G999D9PR'), format('%-6s|', f), count(*) FROM t GROUP BY 2
+SELECT f, percentile_cont(ARRAY[0.75, NULL, 0.25]) WITHIN GROUP (ORDER BY n), percentile_disc(ARRAY[0, 0.5, 1]) WITHIN GROUP (ORDER BY s DESC) FILTER (WHERE id > 2) FROM t GROUP BY f
+SELECT percentile_cont('{}'::float8[]) WITHIN GROUP (ORDER BY a), percentile_disc(NULL::float8[]) WITHIN GROUP (ORDER BY a), percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY a * INTERVAL '1 day') FROM t
+SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY a), percentile_disc('{}'::float8[]) WITHIN GROUP (ORDER BY a) FROM e

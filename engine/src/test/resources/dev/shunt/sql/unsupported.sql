@@ -22,7 +22,9 @@ SELECT ''::»bytea -- type "bytea"
 SELECT lag(a, »id) OVER (ORDER BY id) FROM t -- a column in the number that lag() takes
 SELECT sum(a) OVER (ORDER BY id ROWS 1 PRECEDING »EXCLUDE TIES) FROM t -- EXCLUDE
 SELECT count(*) OVER (ORDER BY ts RANGE BETWEEN CURRENT ROW AND »'1 month' FOLLOWING) FROM u -- FOLLOWING a timestamp by months
-SELECT »json_agg(a) FROM t -- json_agg()
+SELECT »bit_xor(a) FROM t -- bit_xor()
+SELECT to_json(»o) FROM t LEFT JOIN (SELECT a FROM u) o USING (a) -- an outer join may lack
+SELECT »json_agg(DISTINCT t) FROM t -- DISTINCT of a whole row
 SELECT »stddev(DISTINCT a) FROM t -- DISTINCT in stddev()
 SELECT »unnest(string_to_array(unnest(ARRAY[s]), ',')) FROM t -- another's result
 SELECT (ARRAY[1, 2, 3])»[2:][1] -- more than one subscript

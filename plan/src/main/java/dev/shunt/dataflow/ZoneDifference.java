@@ -25,6 +25,7 @@ final class ZoneDifference {
             Function.DATE_TRUNC,
             Function.EXTRACT,
             Function.TO_TIMESTAMP,
+            Function.TO_JSON,
             Function.TO_JSONB,
             Function.SERIES_LENGTH,
             Function.SERIES_VALUE);

@@ -157,7 +157,7 @@ public final class Planner {
         Graph bound = PlanningLimit.bind(meter -> reader.read(sources, meter));
         Plan plan = withoutStoredClock(
                 bound,
-                new ClockedGraph(bound, sources, bare.catalog(), Instant.now()),
+                new ClockedGraph(bound, sources, bare.catalog(), Instant.now()).restatingAges(featureLevel()),
                 graph -> new Planning(
                                 bare,
                                 sources,
@@ -184,7 +184,7 @@ public final class Planner {
         // A full refresh of the same text brings up to date what another version of the planner has planned.
         if (!sameText || options.fullRefresh() || options.movesHorizons().isPresent()) {
             Graph bound = PlanningLimit.bind(meter -> reader.read(desired, meter));
-            var graph = new ClockedGraph(bound, desired, live.catalog(), Instant.now());
+            var graph = new ClockedGraph(bound, desired, live.catalog(), Instant.now()).restatingAges(featureLevel());
             time.get()
                     .filter(_ -> featureLevel() >= ClockedGraph.HORIZON_LEVEL)
                     .ifPresent(now -> graph.at(now, options.movesHorizons().isPresent()));

@@ -7,6 +7,7 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Lists;
+import dev.shunt.value.Quoting;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -40,7 +41,7 @@ final class IndexListing {
         names.subList(names.size() - definition.computed().size(), names.size()).clear();
         definition.computed().forEach(value -> names.add("(" + Expressions.describe(value, names) + ")"));
         List<String> included =
-                definition.included().stream().map(IndexListing::quoted).toList();
+                definition.included().stream().map(Quoting::name).toList();
         List<String> columns = Lists.concatenate(
                 definition.key().stream()
                         .map(key -> Expressions.describe(key.value(), names))
@@ -53,9 +54,9 @@ final class IndexListing {
         var sql = new StringBuilder("CREATE %sINDEX %s ON %s.%s USING btree "
                 .formatted(
                         primary ? "UNIQUE " : "",
-                        quoted(index.name()),
-                        quoted(relation.schema()),
-                        quoted(relation.name())));
+                        Quoting.name(index.name()),
+                        Quoting.name(relation.schema()),
+                        Quoting.name(relation.name())));
         sql.append(
                 definition.key().stream().map(key -> describe(key, names)).collect(Collectors.joining(", ", "(", ")")));
         sql.append(included.isEmpty() ? "" : " INCLUDE (" + String.join(", ", included) + ")");
@@ -84,7 +85,9 @@ final class IndexListing {
     }
 
     private static List<String> namesOf(CatalogTables.Entry entry) {
-        return entry.allFields().stream().map(field -> quoted(field.name())).toList();
+        return entry.allFields().stream()
+                .map(field -> Quoting.name(field.name()))
+                .toList();
     }
 
     private static String describe(SortKey key, List<String> names) {
@@ -92,9 +95,5 @@ final class IndexListing {
         return Expressions.describe(key.value(), names)
                 + (key.descending() ? " DESC" : "")
                 + (key.nullsFirst() == key.descending() ? "" : nulls);
-    }
-
-    private static String quoted(String name) {
-        return name.matches("[a-z_][a-z0-9_]*") ? name : '"' + name.replace("\"", "\"\"") + '"';
     }
 }

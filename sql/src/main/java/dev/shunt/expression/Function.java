@@ -13,6 +13,7 @@ import dev.shunt.expression.builtin.Integers;
 import dev.shunt.expression.builtin.Intervals;
 import dev.shunt.expression.builtin.Jsons;
 import dev.shunt.expression.builtin.LikePattern;
+import dev.shunt.expression.builtin.NumberPattern;
 import dev.shunt.expression.builtin.RegularExpression;
 import dev.shunt.expression.builtin.Series;
 import dev.shunt.expression.builtin.SimilarPattern;
@@ -22,6 +23,7 @@ import dev.shunt.expression.builtin.Transcendentals;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Interval;
 import dev.shunt.value.Numerics;
+import dev.shunt.value.Quoting;
 import dev.shunt.value.Since;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
@@ -275,6 +277,18 @@ public enum Function {
             .takes("text -> int")
             .by(o -> o.unary((String text) -> text.isEmpty() ? 0L : text.codePointAt(0)))
             .neverFails()),
+    @Since(6)
+    FORMAT(TextFunctions.format()),
+    @Since(6)
+    QUOTE_IDENT(TextFunctions.unary(Quoting::name)),
+    @Since(6)
+    QUOTE_LITERAL(TextFunctions.quoteLiteral()),
+    /** {@code to_char} of a number */
+    @Since(6)
+    NUMBER_TO_CHAR(unnamed()
+            .takes("T, text -> text", Kind.INT, Kind.BIGINT, Kind.NUMERIC, Kind.REAL, Kind.DOUBLE)
+            .by(o -> o.prepared(1, pattern -> new NumberPattern(pattern)::format))
+            .neverFailsFor(0)),
     CHR(function().takes("int -> text").by(o -> o.unary(Texts::character))),
 
     DATE_TRUNC(TimeFunctions.truncate().inBatches(TimeKernels::truncate)),
@@ -380,6 +394,26 @@ public enum Function {
     TO_JSONB(JsonFunctions.toJsonb()),
     JSONB_BUILD_ARRAY(JsonFunctions.buildArray()),
     JSONB_BUILD_OBJECT(JsonFunctions.buildObject()),
+    @Since(6)
+    TO_JSON(JsonBuilders.toJson()),
+    @Since(6)
+    JSON_BUILD_ARRAY(JsonBuilders.buildArray()),
+    @Since(6)
+    JSON_BUILD_OBJECT(JsonBuilders.buildObject()),
+    /** Takes a value's JSON and whether its type is a scalar one, and gives it as an object's key. */
+    @Since(6)
+    JSON_KEY(JsonBuilders.key()),
+    /** Takes the parts of an array or an object, and the name of a layout. */
+    @Since(6)
+    JSON_OF_PARTS(JsonBuilders.ofParts()),
+    /** The objects in an array, or unless the second argument says that there are many, the one object. */
+    @Since(6)
+    JSON_RECORDS(unnamed().takes("T, bool -> T[]", Kind.JSON, Kind.JSONB).by(o -> o.binary(Jsons::records))),
+    @Since(6)
+    JSON_AS_TEXTS(unnamed()
+            .takes("T -> text[]", Kind.JSON, Kind.JSONB)
+            .by(o -> o.unary(Jsons::asTexts))
+            .givesNulls()),
     /** The elements of a JSON array, as an array. This and the next two are what set-returning functions read. */
     JSON_ELEMENTS(unnamed().takes("T -> T[]", Kind.JSON, Kind.JSONB).by(o -> o.unary(Jsons::elements))),
     JSON_KEYS(unnamed().takes("T -> text[]", Kind.JSON, Kind.JSONB).by(o -> o.unary(Jsons::keys))),
@@ -391,6 +425,13 @@ public enum Function {
     SERIES_VALUE(SeriesFunctions.value()),
     /** Gives a count of rows back, or fails if it is more than a view can make out of one row. */
     BOUNDED_COUNT(unnamed().takes("bigint -> bigint").by(o -> o.unary(Series::bounded))),
+    /** Takes the percentiles of a group and how many values that has, and gives them unless it has none. */
+    @Since(6)
+    PERCENTILES(unnamed()
+            .takes("T[], bigint -> T[]")
+            .by(o -> o.binary((ArrayValue results, Long count) -> count == 0 ? null : results))
+            .givesNulls()
+            .neverFails()),
     /** The square root with as many decimals as its argument, which is how a deviation comes from a variance. */
     SQRT_AT_SCALE(unnamed()
             .takes("numeric -> numeric")

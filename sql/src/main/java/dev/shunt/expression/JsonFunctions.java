@@ -4,6 +4,7 @@ import static dev.shunt.expression.FunctionDescriptor.function;
 import static dev.shunt.expression.FunctionDescriptor.operator;
 
 import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.builtin.JsonTexts.Layout;
 import dev.shunt.expression.builtin.Jsons;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Type;
@@ -54,7 +55,7 @@ final class JsonFunctions {
     }
 
     static FunctionDescriptor buildArray() {
-        return function()
+        return JsonBuilders.empty(Layout.ARRAY, Kind.JSONB)
                 .typedBy((typing, a) -> new Call(Function.JSONB_BUILD_ARRAY, each(typing, a), Type.JSONB))
                 .by(o -> o.withNulls(Jsons::array))
                 .takesNulls()
@@ -62,7 +63,7 @@ final class JsonFunctions {
     }
 
     static FunctionDescriptor buildObject() {
-        return function()
+        return JsonBuilders.empty(Layout.OBJECT, Kind.JSONB)
                 .typedBy((typing, a) ->
                         new Call(Function.JSONB_BUILD_OBJECT, each(typing, withPrintedKeys(typing, a)), Type.JSONB))
                 .by(o -> o.withNulls(Jsons::object))

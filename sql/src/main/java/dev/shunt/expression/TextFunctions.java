@@ -4,7 +4,9 @@ import static dev.shunt.expression.FunctionDescriptor.function;
 import static dev.shunt.expression.FunctionDescriptor.operator;
 
 import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.builtin.TextFormat;
 import dev.shunt.expression.builtin.Texts;
+import dev.shunt.value.Quoting;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.Type;
 import dev.shunt.value.Type.Kind;
@@ -76,16 +78,41 @@ final class TextFunctions {
     static FunctionDescriptor concatWithSeparator() {
         return function()
                 .typedBy((typing, a) -> {
-                    if (a.size() < 2 || !isText(a.getFirst())) {
+                    if (a.size() < 2) {
                         throw Overloads.undefined("concat_ws", false, a);
                     }
-                    var arguments = new ArrayList<>(printable(typing, a));
-                    arguments.set(0, typing.argument(a.getFirst(), Type.TEXT));
-                    return new Call(Function.CONCAT_WS, List.copyOf(arguments), Type.TEXT);
+                    return new Call(Function.CONCAT_WS, textAndPrintable("concat_ws", typing, a), Type.TEXT);
                 })
                 .by(o -> join(o.get(0), o.evaluators().subList(1, o.count())))
                 .takesNulls()
                 .neverFails();
+    }
+
+    static FunctionDescriptor format() {
+        return function()
+                .typedBy((typing, a) -> new Call(Function.FORMAT, textAndPrintable("format", typing, a), Type.TEXT))
+                .by(o -> o.withNulls(TextFormat::of))
+                .takesNulls()
+                .grows();
+    }
+
+    static FunctionDescriptor quoteLiteral() {
+        return function()
+                .typedBy((typing, a) -> new Call(
+                        Function.QUOTE_LITERAL,
+                        List.of(typing.cast(SpecialForms.only("quote_literal", a), Type.TEXT)),
+                        Type.TEXT))
+                .by(o -> o.unary(Quoting::literal))
+                .neverFails();
+    }
+
+    private static List<Expression> textAndPrintable(String function, Typing typing, List<Expression> given) {
+        if (!isText(given.getFirst())) {
+            throw Overloads.undefined(function, false, given);
+        }
+        var arguments = new ArrayList<>(printable(typing, given));
+        arguments.set(0, typing.argument(given.getFirst(), Type.TEXT));
+        return List.copyOf(arguments);
     }
 
     static long octets(Object text) {

@@ -58,10 +58,7 @@ public record Typing(Zone zone, Zone literalZone) {
     /** Any function but the casts, which need a type. */
     public Expression call(Function function, List<Expression> arguments) {
         Optional<FunctionDescriptor.Rewrite> special = function.descriptor().specialTyping();
-        if (special.isPresent()) {
-            if (arguments.isEmpty()) {
-                throw Overloads.undefined(function.sqlName(), false, arguments);
-            }
+        if (special.isPresent() && !arguments.isEmpty()) {
             return special.get().apply(this, arguments);
         }
         FunctionDescriptor.Overload overload = Overloads.choose(function, arguments);

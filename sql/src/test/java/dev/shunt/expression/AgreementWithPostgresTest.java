@@ -82,7 +82,7 @@ class AgreementWithPostgresTest {
      * row counts only if no operand fails for it, and if it needs no numeric NaN or infinity, which are refused.
      */
     @ParameterizedTest
-    @CsvSource({"UTC, any, 6000", "America/New_York, zoned, 1500", "-3.5, zoned, 500"})
+    @CsvSource({"UTC, any, 6000", "America/New_York, zoned, 1500", "-3.5, zoned, 500", "America/New_York, shown, 4000"})
     void randomExpressions(String name, String sort, int count) throws SQLException {
         Zone zone = use(name);
         var differences = new ArrayList<String>();

@@ -32,8 +32,13 @@ class UnwatchedCallsTest {
     private static final int DRAWS = 400;
 
     /** SQL cannot call these, and the planner gives them only some values. */
-    private static final List<Function> INTERNAL =
-            List.of(Function.CLOCK, Function.HOME, Function.CLAMP, Function.SQRT_AT_SCALE, Function.SERIES_VALUE);
+    private static final List<Function> INTERNAL = List.of(
+            Function.CLOCK,
+            Function.HOME,
+            Function.CLAMP,
+            Function.SQRT_AT_SCALE,
+            Function.SERIES_VALUE,
+            Function.JSON_OF_PARTS);
 
     private static final List<String> TEXTS = List.of(
             "",

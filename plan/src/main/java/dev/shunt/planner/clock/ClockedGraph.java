@@ -10,6 +10,7 @@ import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
+import dev.shunt.sql.decorrelate.Ages;
 import java.time.Instant;
 import java.time.temporal.ChronoUnit;
 import java.util.Collection;
@@ -30,10 +31,15 @@ public final class ClockedGraph {
     private final Expression.Constant start;
     private final Set<String> joined = new HashSet<>();
     private final Set<String> joinedEachSecond = new HashSet<>();
+
+    /** The views whose ages are compared as cutoffs. */
+    private final Set<String> restated = new HashSet<>();
+
     private final Concessions concessions;
     private final Optional<Instant> liveFloor;
     private Optional<Instant> newFloor = Optional.empty();
     private boolean movesFloor;
+    private boolean mayRestate;
     private boolean followsOrders;
 
     /** The views whose state needed the time before it was joined. */
@@ -47,6 +53,12 @@ public final class ClockedGraph {
         start = live.table(ClockTables.TICKS)
                 .map(table -> table.columns().getFirst().defaultValue())
                 .orElseGet(() -> Clock.constant(now.truncatedTo(ChronoUnit.SECONDS)));
+    }
+
+    /** Lets a view store {@code now() - at > x}. A coordinator below the level of horizons could not plan it again. */
+    public ClockedGraph restatingAges(int featureLevel) {
+        mayRestate = featureLevel >= HORIZON_LEVEL;
+        return this;
     }
 
     /**
@@ -123,7 +135,7 @@ public final class ClockedGraph {
             return joined.addAll(readers) || joinedEachSecond.addAll(readers);
         }
         suspected.addAll(storing);
-        return joined.addAll(readers) || concede(storing) || concede(suspected);
+        return joined.addAll(readers) || restate(readers) || concede(storing) || concede(suspected);
     }
 
     /**
@@ -133,6 +145,10 @@ public final class ClockedGraph {
     public boolean restoreOrders() {
         followsOrders = true;
         return concessions.restoreOrders();
+    }
+
+    private boolean restate(Set<String> readers) {
+        return mayRestate && restated.addAll(readers);
     }
 
     /** Only the first of them gives way, as the others may just be reading it. */
@@ -151,7 +167,8 @@ public final class ClockedGraph {
             return view.with(view.query().rewrite(value -> Clock.at(start, value)));
         }
         return joined.contains(view.name())
-                ? view.with(new ClockJoins(joinedEachSecond.contains(view.name()), floor).rewrite(view.query()))
+                ? view.with(new ClockJoins(joinedEachSecond.contains(view.name()), floor)
+                        .rewrite(restated.contains(view.name()) ? Ages.asCutoffs(view.query()) : view.query()))
                 : view;
     }
 }

@@ -161,7 +161,6 @@ final class OperandRewriter {
             return;
         }
         Functions.call(ofVector && Functions.exists(name + "_of_vector") ? name + "_of_vector" : name, arguments)
-                .or(() -> name.equals("format") ? FormatCalls.expand(arguments) : Optional.empty())
                 .ifPresentOrElse(result -> replaceCall(name, result), () -> written.add(new Piece.Group(true, inside)));
     }
 

@@ -114,6 +114,29 @@ public final class Jsons {
         return children(require(json, "array"));
     }
 
+    public static ArrayValue records(Object json, boolean many) {
+        ArrayValue objects = many ? elements(json) : SqlArrays.single(json);
+        objects.elements().forEach(object -> require(object, "object"));
+        return objects;
+    }
+
+    /** The texts of an array's elements. A string is read as an array's literal. */
+    public static Object asTexts(Object json) {
+        return switch (typeOf(json)) {
+            case "null" -> null;
+            case "string" -> ValueText.parse(text(json), Type.TEXT.array());
+            case "array" -> {
+                List<Object> elements = children(json).elements();
+                if (!elements.isEmpty() && typeOf(elements.getFirst()).equals("array")) {
+                    throw new SqlException(
+                            SqlState.FEATURE_NOT_SUPPORTED, "an array of more than one dimension is not supported");
+                }
+                yield ArrayValue.converted(elements, Jsons::text);
+            }
+            default -> throw new SqlException(SqlState.INVALID_TEXT_REPRESENTATION, "expected a JSON array");
+        };
+    }
+
     public static ArrayValue values(Object json) {
         return children(require(json, "object"));
     }

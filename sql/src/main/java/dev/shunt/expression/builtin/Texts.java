@@ -234,9 +234,14 @@ public final class Texts {
     }
 
     public static void requireLength(long length) {
+        requireWithinLimit(length);
+        Supervision.reserveText(length);
+    }
+
+    /** For a text that is still growing. It reserves no memory. */
+    static void requireWithinLimit(long length) {
         if (length > LONGEST_RESULT) {
             throw new SqlException(SqlState.LIMIT_EXCEEDED, "requested length too large");
         }
-        Supervision.reserveText(length);
     }
 }

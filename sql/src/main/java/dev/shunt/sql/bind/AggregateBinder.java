@@ -4,7 +4,6 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expressions;
-import dev.shunt.expression.Function;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.SourceError;
 import dev.shunt.value.Lists;
@@ -62,7 +61,16 @@ final class AggregateBinder {
         Aggregator rows = call.window().isPresent()
                 ? windows.bind(call).aggregator(filter)
                 : new GroupAggregator(scope, call.offset(), Optional.empty(), sequence, call.distinct(), filter);
-        return SourceError.at(call.offset(), () -> function.compute(rows, given))
+        boolean ofRows = JsonRows.TAKERS.contains(call.name())
+                && scope.wholeRow(call.arguments().getFirst()).isPresent();
+        if (call.distinct()
+                && JsonRows.TAKERS.contains(call.name())
+                && (ofRows || given.getFirst().type().kind().element() == Type.Kind.JSON)) {
+            throw SourceError.unsupported(call.offset(), "DISTINCT of a whole row or a JSON in " + call.name() + "()");
+        }
+        AggregateFunction meant =
+                function == AggregateFunction.JSON_AGG && ofRows ? AggregateFunction.JSON_AGG_OF_ROWS : function;
+        return SourceError.at(call.offset(), () -> meant.compute(rows, given))
                 .orElseThrow(() -> undefined(call, given));
     }
 
@@ -113,25 +121,24 @@ final class AggregateBinder {
             return List.of(Expression.ONE);
         }
         List<Expression> arguments = call.arguments().stream()
-                .map(term -> argument(function, term, terms.bind(term, clause)))
+                .map(term -> {
+                    Expression value = terms.argumentOf(call.name(), term);
+                    scope.check(value, clause);
+                    return argument(function, term, value);
+                })
                 .toList();
         return call.withinGroup() ? Lists.concatenate(arguments, SortKey.values(order)) : arguments;
     }
 
     private Expression argument(AggregateFunction function, Expr term, Expression given) {
         if (function.takes() == AggregateFunction.Takes.FRACTION_AND_ORDER) {
-            if (given.type().kind().isArray()) {
-                throw SourceError.unsupported(term.offset(), "an array of fractions");
-            }
-            return Constants.of(term, given, Type.DOUBLE, binding, "a percentile's fraction")
-                    .orElse(Expressions.sample(Type.DOUBLE));
+            Type type = given.type().kind().isArray() ? Type.DOUBLE.array() : Type.DOUBLE;
+            return Constants.of(term, given, type, binding, "a percentile's fraction")
+                    .orElse(Expressions.sample(type));
         }
-        Expression typed = given.type().equals(Type.UNKNOWN)
+        return given.type().equals(Type.UNKNOWN)
                 ? binding.converted(term.offset(), given, function.typeOfLiteral())
                 : given;
-        return function.takes() == AggregateFunction.Takes.ONE_AS_JSONB
-                ? binding.typing().call(Function.TO_JSONB, typed)
-                : typed;
     }
 
     private static SourceError undefined(Expr.Invocation call, List<Expression> arguments) {

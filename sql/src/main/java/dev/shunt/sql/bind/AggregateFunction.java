@@ -7,7 +7,10 @@ import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.JsonBuilders;
 import dev.shunt.expression.Typing;
+import dev.shunt.expression.builtin.JsonTexts.Layout;
+import dev.shunt.value.ArrayValue;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
@@ -75,7 +78,16 @@ enum AggregateFunction {
     ARRAY_AGG(Takes.ONE, Type.TEXT, (rows, a) -> array(rows, a.getFirst())),
     STRING_AGG(
             Takes.TWO, Type.TEXT, (rows, a) -> joined(rows, as(a.getFirst(), Type.TEXT), as(a.getLast(), Type.TEXT))),
-    JSONB_AGG(Takes.ONE_AS_JSONB, Type.TEXT, (rows, a) -> Calls.of(Function.TO_JSONB, array(rows, a.getFirst()))),
+    JSON_AGG(
+            Takes.ONE,
+            Type.TEXT,
+            (rows, a) ->
+                    jsonArray(rows, a.getFirst(), a.getFirst().type().kind().isArray())),
+    /** What {@code json_agg} stands for if it is given a whole row. */
+    JSON_AGG_OF_ROWS(Takes.ONE, Type.TEXT, (rows, a) -> jsonArray(rows, a.getFirst(), true)),
+    JSONB_AGG(Takes.ONE, Type.TEXT, (rows, a) -> jsonbArray(rows, a.getFirst())),
+    JSON_OBJECT_AGG(Takes.TWO_WITHOUT_DISTINCT, Type.TEXT, AggregateFunction::jsonObject),
+    JSONB_OBJECT_AGG(Takes.TWO_WITHOUT_DISTINCT, Type.TEXT, (rows, a) -> Calls.cast(jsonObject(rows, a), Type.JSONB)),
     PERCENTILE_CONT(
             Takes.FRACTION_AND_ORDER,
             Type.DOUBLE,
@@ -94,7 +106,6 @@ enum AggregateFunction {
     enum Takes {
         ONE(1),
         ONE_WITHOUT_DISTINCT(1),
-        ONE_AS_JSONB(1),
         TWO(2),
         TWO_WITHOUT_DISTINCT(2),
         FRACTION_AND_ORDER(1),
@@ -140,6 +151,7 @@ enum AggregateFunction {
 
     static Optional<AggregateFunction> named(String name) {
         return Stream.of(values())
+                .filter(function -> function != JSON_AGG_OF_ROWS)
                 .filter(function ->
                         function.name().toLowerCase(Locale.ROOT).equals(name) || function.aliases.contains(name))
                 .findFirst();
@@ -197,6 +209,26 @@ enum AggregateFunction {
         return rows.concatenate(Calls.of(Function.ARRAY, element));
     }
 
+    /** DISTINCT goes by the values, and not by their JSON, so they are then converted last. */
+    private static Expression jsonArray(Aggregator rows, Expression element, boolean structured) {
+        Typing typing = rows.typing();
+        Expression parts = rows.distinct()
+                ? typing.call(Function.JSON_ELEMENTS, typing.call(Function.TO_JSON, array(rows, element)))
+                : array(rows, typing.call(Function.TO_JSON, element));
+        return JsonBuilders.joined(parts, structured ? Layout.LINES : Layout.ARRAY);
+    }
+
+    private static Expression jsonbArray(Aggregator rows, Expression element) {
+        return rows.distinct()
+                ? Calls.cast(jsonArray(rows, element, false), Type.JSONB)
+                : Calls.of(Function.TO_JSONB, array(rows, rows.typing().call(Function.TO_JSONB, element)));
+    }
+
+    private static Expression jsonObject(Aggregator rows, List<Expression> keyAndValue) {
+        return JsonBuilders.joined(
+                rows.concatenate(JsonBuilders.members(rows.typing(), keyAndValue)), Layout.WIDE_OBJECT);
+    }
+
     /** Each value brings the separator that goes before it, and the very first is then dropped. */
     private static Expression joined(Aggregator rows, Expression value, Expression separator) {
         Expression pair = new Call(Function.ARRAY, List.of(separator, value), Type.TEXT.array());
@@ -211,7 +243,23 @@ enum AggregateFunction {
                 new Constant("", Type.TEXT));
     }
 
+    private static Expression percentiles(
+            Aggregator rows, WindowCall.Kind kind, ArrayValue fractions, Expression value) {
+        Type type = Calls.of(Function.ARRAY, value).type().unconstrained();
+        Expression results = fractions == null || fractions.size() == 0
+                ? new Constant(fractions, type)
+                : Calls.of(
+                        Function.ARRAY,
+                        fractions.elements().stream()
+                                .map(share -> percentile(rows, kind, new Constant(share, Type.DOUBLE), value))
+                                .toList());
+        return Calls.of(Function.PERCENTILES, results, rows.count(value));
+    }
+
     private static Expression percentile(Aggregator rows, WindowCall.Kind kind, Expression fraction, Expression value) {
+        if (fraction.type().kind().isArray()) {
+            return percentiles(rows, kind, (ArrayValue) ((Constant) fraction).value(), value);
+        }
         var share = (Double) ((Constant) fraction).value();
         if (share != null && !(share >= 0 && share <= 1)) {
             throw new SqlException(

@@ -8,6 +8,7 @@ import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.Typing;
 import dev.shunt.value.Type;
 import java.util.List;
 
@@ -21,6 +22,12 @@ interface Aggregator {
 
     /** A percentile or the mode, in the order given WITHIN GROUP. */
     Expression ordered(WindowCall.Kind kind, Expression argument, Object parameter);
+
+    Typing typing();
+
+    default boolean distinct() {
+        return false;
+    }
 
     default Expression count(Expression argument) {
         return of(AggregateCall.Kind.COUNT, argument, Type.BIGINT);

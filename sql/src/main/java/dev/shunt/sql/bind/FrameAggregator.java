@@ -6,6 +6,7 @@ import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Constant;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.Typing;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,6 +32,11 @@ record FrameAggregator(BoundWindow window, Expression filter) implements Aggrega
             case MIN, BOOL_AND -> fold(WindowCall.Kind.MIN, argument, type);
             case MAX, BOOL_OR -> fold(WindowCall.Kind.MAX, argument, type);
         };
+    }
+
+    @Override
+    public Typing typing() {
+        return window.scope().binding().typing();
     }
 
     @Override

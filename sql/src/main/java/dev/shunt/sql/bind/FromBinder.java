@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.IntStream;
 
 /** Binds FROM clauses. */
 public final class FromBinder {
@@ -74,7 +75,13 @@ public final class FromBinder {
         FromClause right = bind(join.right(), leftScope.forSubqueries());
         Binding binding = environment.binding();
         List.of(left, right).forEach(side -> binding.carrying().noteJoinOf(side.relation(), binding.isDefinition()));
-        return new JoinBinder(environment, join, left, right).bind(leftScope.meanings(right.relation()));
+        return new JoinBinder(environment, join, side(left, join, From.Side.RIGHT), side(right, join, From.Side.LEFT))
+                .bind(leftScope.meanings(right.relation()));
+    }
+
+    private static FromClause side(FromClause side, From.Join join, From.Side other) {
+        boolean mayLack = join.preserved() == other || join.preserved() == From.Side.BOTH;
+        return new FromClause(side.relation(), side.names().optionalIf(mayLack), side.ordered());
     }
 
     private FromClause table(From.Table table) {
@@ -104,6 +111,12 @@ public final class FromBinder {
         Expr.Invocation call = invoked.call();
         var scope = new SelectScope(lateral, FromClause.NONE);
         var terms = new TermBinder(scope);
+        if (RecordFunction.named(call.name()).isPresent() == invoked.types().isEmpty()) {
+            throw SourceError.syntax(
+                    call.offset(),
+                    call.name() + "() " + (invoked.types().isEmpty() ? "needs a" : "takes no")
+                            + " column definition list, such as AS t (id INT, name TEXT)");
+        }
         Optional<SetFunction> function = SetFunction.named(call.name()).filter(_ -> call.isPlain());
         SetFunction.Rows rows = function.map(known -> known.bind(
                         call,
@@ -111,6 +124,7 @@ public final class FromBinder {
                                 .map(term -> terms.bind(term, Clause.FROM))
                                 .toList(),
                         lateral.binding()))
+                .or(() -> records(invoked, terms, lateral.binding()))
                 .orElseGet(() -> {
                     Expression value = terms.settled(call, Clause.FROM);
                     return new SetFunction.Rows(Expression.ONE, _ -> List.of(value));
@@ -120,7 +134,7 @@ public final class FromBinder {
         pipeline.expand(List.of(number));
         var columns = new ArrayList<>(rows.columns().apply(number));
         From.Alias alias = invoked.alias().orElse(new From.Alias(new Name(call.offset(), call.name()), List.of()));
-        boolean scalar = columns.size() == 1;
+        boolean scalar = columns.size() == 1 && invoked.types().isEmpty();
         var names = new ArrayList<>(function.map(SetFunction::columnNames)
                 .filter(own -> !own.isEmpty())
                 .orElse(Collections.nCopies(
@@ -135,6 +149,26 @@ public final class FromBinder {
                         result.relation(),
                         Namespace.ofScalar(alias.name(), result.names().columns()))
                 : result;
+    }
+
+    private static Optional<SetFunction.Rows> records(From.Invoked invoked, TermBinder terms, Binding binding) {
+        Expr.Invocation call = invoked.call();
+        return RecordFunction.named(call.name()).filter(_ -> call.isPlain()).map(function -> {
+            if (invoked.numbered()) {
+                throw SourceError.syntax(call.offset(), "WITH ORDINALITY cannot be used with a column definition list");
+            }
+            List<Name> names = invoked.alias().orElseThrow().columns();
+            List<Field> fields = IntStream.range(0, names.size())
+                    .mapToObj(index -> new Field(
+                            names.get(index).text(), Types.named(invoked.types().get(index))))
+                    .toList();
+            List<Expression> arguments = call.arguments().stream()
+                    .map(term -> terms.bind(term, Clause.FROM))
+                    .toList();
+            SetFunction.Rows rows =
+                    SourceError.at(call.offset(), () -> function.rows(binding.typing(), arguments, fields));
+            return new SetFunction.Rows(binding.typed(call.offset(), rows::count), rows.columns());
+        });
     }
 
     private static FromClause aliased(BoundQuery query, From.Alias alias) {

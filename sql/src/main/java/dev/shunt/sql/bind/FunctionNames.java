@@ -34,7 +34,7 @@ public final class FunctionNames {
             """);
 
     static final Set<String> UNSUPPORTED_AGGREGATES = words("""
-            json_agg json_object_agg jsonb_object_agg xmlagg bit_and bit_or bit_xor range_agg regr_avgx regr_avgy regr_count
+            xmlagg bit_and bit_or bit_xor range_agg regr_avgx regr_avgy regr_count
             regr_r2 regr_sxx regr_sxy regr_syy
             """);
 
@@ -46,7 +46,9 @@ public final class FunctionNames {
                 || AggregateFunction.named(name).isPresent()
                 || WindowFunction.named(name).isPresent()
                 || SetFunction.named(name).isPresent()
+                || RecordFunction.named(name).isPresent()
                 || CLOCKS.containsKey(name)
+                || name.equals("row_to_json")
                 || name.equals("grouping");
     }
 

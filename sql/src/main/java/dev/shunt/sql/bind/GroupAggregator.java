@@ -5,6 +5,7 @@ import dev.shunt.algebra.Frame;
 import dev.shunt.algebra.SortKey;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Typing;
 import dev.shunt.expression.logic.Facts;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.value.Type;
@@ -28,6 +29,11 @@ record GroupAggregator(
     @Override
     public Expression of(AggregateCall.Kind kind, Expression argument, Type type) {
         return defer(new AggregateCall(kind, argument, distinct, filter, type));
+    }
+
+    @Override
+    public Typing typing() {
+        return scope.binding().typing();
     }
 
     @Override

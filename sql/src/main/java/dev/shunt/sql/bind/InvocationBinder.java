@@ -1,6 +1,7 @@
 package dev.shunt.sql.bind;
 
 import dev.shunt.expression.Expression;
+import dev.shunt.expression.Function;
 import dev.shunt.sql.decorrelate.Relations;
 import dev.shunt.sql.syntax.Expr;
 import dev.shunt.sql.syntax.SourceError;
@@ -82,7 +83,23 @@ final class InvocationBinder {
             }
             throw SourceError.unsupported(call.offset(), "SUBSTRING with this pattern and escape");
         }
-        List<Expression> given = terms.bind(call.arguments());
+        if (RecordFunction.named(name).isPresent()) {
+            throw SourceError.unsupported(call.offset(), name + "() outside FROM");
+        }
+        if (name.equals("row_to_json") && call.arguments().size() == 1) {
+            return JsonRows.of(call.arguments().getFirst(), block)
+                    .orElseThrow(() -> SourceError.unsupported(
+                            call.offset(), "row_to_json() of anything but the name of a table or a subquery"));
+        }
+        List<Expression> given = call.arguments().stream()
+                .map(term -> terms.argumentOf(name, term))
+                .toList();
+        // Not an overload, so that a value without a type is still taken for a time.
+        if (name.equals("to_char")
+                && given.size() == 2
+                && given.getFirst().type().kind().number()) {
+            return binding.typed(call.offset(), () -> binding.typing().call(Function.NUMBER_TO_CHAR, given));
+        }
         if (name.equals("substring") && given.size() == 3 && areUntypedParameters(given.subList(1, 3))) {
             throw new SourceError(
                     call.offset(),

@@ -29,15 +29,22 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
      * @param table the whole name of the table or view, if it is one and has no alias. Only then can a schema qualify it
      * @param key its primary key, if it has one
      * @param scalar whether it is a function whose name stands for its only column
+     * @param optional whether an outer join may have no row of it
      */
-    public record Range(Name name, Optional<String> table, List<Entry> columns, List<Expression> key, boolean scalar) {}
+    public record Range(
+            Name name,
+            Optional<String> table,
+            List<Entry> columns,
+            List<Expression> key,
+            boolean scalar,
+            boolean optional) {}
 
     static Namespace of(Name name, Optional<String> table, List<Entry> columns, List<Expression> key) {
-        return new Namespace(columns, List.of(new Range(name, table, columns, key, false)));
+        return new Namespace(columns, List.of(new Range(name, table, columns, key, false, false)));
     }
 
     static Namespace ofScalar(Name name, List<Entry> column) {
-        return new Namespace(column, List.of(new Range(name, Optional.empty(), column, List.of(), true)));
+        return new Namespace(column, List.of(new Range(name, Optional.empty(), column, List.of(), true, false)));
     }
 
     static List<Entry> entries(List<String> names, List<Expression> values) {
@@ -87,9 +94,25 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
                         range.table(),
                         shifted(range.columns(), offset),
                         Relations.shift(range.key(), offset),
-                        range.scalar()))
+                        range.scalar(),
+                        range.optional()))
                 .toList();
         return new Namespace(shifted(columns, offset), moved);
+    }
+
+    /** As one side of a join, which may lack its rows. */
+    Namespace optionalIf(boolean mayLack) {
+        return new Namespace(
+                columns,
+                ranges.stream()
+                        .map(range -> new Range(
+                                range.name(),
+                                range.table(),
+                                range.columns(),
+                                range.key(),
+                                range.scalar(),
+                                range.optional() || mayLack))
+                        .toList());
     }
 
     private static List<Entry> shifted(List<Entry> entries, int offset) {

@@ -107,6 +107,49 @@ public final class SelectScope {
         throw noSuchRange(star.table().get(), star.offset());
     }
 
+    /** @param exists false where an outer join has no row for it */
+    record WholeRow(List<Entry> columns, Expression exists) {}
+
+    /** Empty unless the term is {@code t.*}, or a table's name that no column has. */
+    Optional<WholeRow> wholeRow(Expr term) {
+        Optional<Expr.Qualifier> table = switch (term) {
+            case Expr.Star star -> star.table();
+            case Expr.Reference reference
+            when reference.table().isEmpty() && !isColumn(reference) ->
+                Optional.of(new Expr.Qualifier(reference.column(), Optional.empty()));
+            case Expr _ -> Optional.empty();
+        };
+        for (SelectScope owner : visibleBlocks()) {
+            Optional<Range> range = table.flatMap(owner.source.names()::range);
+            if (range.isPresent()) {
+                return range.filter(found -> !found.scalar()).map(found -> rowOf(owner, found, term.offset()));
+            }
+        }
+        return Optional.empty();
+    }
+
+    private boolean isColumn(Expr.Reference reference) {
+        for (SelectScope owner : visibleBlocks()) {
+            if (Namespace.find(owner.source.names().columns(), reference.column(), reference.offset())
+                    .isPresent()) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** Only a key tells a missing row from one of NULLs. */
+    private WholeRow rowOf(SelectScope owner, Range range, int offset) {
+        if (range.optional() && range.key().isEmpty()) {
+            throw SourceError.unsupported(offset, "a whole row of a view or a subquery that an outer join may lack");
+        }
+        return new WholeRow(
+                borrow(owner, Namespace.shown(range.columns()), offset),
+                range.optional()
+                        ? Aggregator.isPresent(borrow(owner, range.key().getFirst(), offset))
+                        : Expression.TRUE);
+    }
+
     /** Equal values share a column, which is how GROUP BY and ORDER BY recognise them. */
     Expression defer(Deferred value, int offset) {
         if (!deferred.contains(value)) {

@@ -83,6 +83,10 @@ public final class TermBinder {
         return terms.stream().map(this::bind).toList();
     }
 
+    Expression argumentOf(String function, Expr term) {
+        return JsonRows.TAKERS.contains(function) ? JsonRows.of(term, block).orElseGet(() -> bind(term)) : bind(term);
+    }
+
     Expression bind(Expr term) {
         binding.expansion().countTerm(term.offset());
         return switch (term) {

@@ -16,10 +16,10 @@ import java.util.Optional;
 import java.util.Set;
 
 /**
- * Restates {@code now() - at < x} as {@code now() - x < at} in a guard. An age changes every second for every row, so no store can
+ * Restates {@code now() - at < x} as {@code now() - x < at}. An age changes every second for every row, so no store can
  * follow it, whereas a cutoff passes only a few rows at a time.
  */
-final class Ages {
+public final class Ages {
     private static final Set<Function> INEQUALITIES =
             Set.of(Function.LESS, Function.LESS_OR_EQUAL, Function.GREATER, Function.GREATER_OR_EQUAL);
     private static final Set<Type.Kind> TIMES = Set.of(Type.Kind.TIMESTAMP, Type.Kind.TIMESTAMPTZ);
@@ -32,7 +32,7 @@ final class Ages {
     private Ages() {}
 
     /** What has no age stays the same object, by which {@link LateralInputs} knows it. */
-    static Relation asCutoffs(Relation relation) {
+    public static Relation asCutoffs(Relation relation) {
         Relation rows = LateralInputs.over(
                 relation, relation.inputs().stream().map(Ages::asCutoffs).toArray(Relation[]::new));
         return rows.expressions().stream().allMatch(each -> asCutoffs(each).equals(each))

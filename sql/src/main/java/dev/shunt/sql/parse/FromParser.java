@@ -6,6 +6,8 @@ import dev.shunt.sql.syntax.From.Side;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.Query;
 import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.sql.syntax.TypeName;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -92,7 +94,7 @@ final class FromParser {
             if (!(written instanceof Expr.Invocation call)) {
                 throw SourceError.syntax(offset, "syntax error in FROM");
             }
-            return new From.Invoked(call, tokens.accept("with", "ordinality"), alias());
+            return invoked(call);
         }
         if (lateral) {
             throw tokens.unexpected();
@@ -102,6 +104,26 @@ final class FromParser {
         }
         From join = tokens.parenthesized(this::joined);
         return alias().<From>map(alias -> new From.AliasedJoin(join, alias)).orElse(join);
+    }
+
+    /** Its alias may give the columns types, and then needs no name. */
+    private From invoked(Expr.Invocation call) {
+        boolean numbered = tokens.accept("with", "ordinality");
+        if (!tokens.accept("as") && !tokens.peek().isName()) {
+            return new From.Invoked(call, numbered, Optional.empty(), List.of());
+        }
+        boolean nameless = tokens.sees("(");
+        Name name = nameless ? new Name(call.offset(), call.name()) : tokens.name();
+        boolean typed = nameless || (tokens.sees("(") && tokens.peek(2).isName());
+        var types = new ArrayList<TypeName>();
+        List<Name> columns = !typed
+                ? tokens.optionalNames()
+                : tokens.parenthesizedList(() -> {
+                    Name column = tokens.name();
+                    types.add(TypeParser.type(tokens));
+                    return column;
+                });
+        return new From.Invoked(call, numbered, Optional.of(new From.Alias(name, columns)), List.copyOf(types));
     }
 
     From table() {

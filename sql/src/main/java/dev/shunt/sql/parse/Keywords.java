@@ -3,18 +3,6 @@ package dev.shunt.sql.parse;
 import java.util.Set;
 
 final class Keywords {
-    /** Words that name a table or column only in quotes. */
-    static final Set<String> RESERVED = words("""
-            all analyse analyze and any array as asc asymmetric authorization binary both case cast check collate
-            collation column concurrently constraint create cross current_catalog current_date current_role
-            current_schema current_time current_timestamp current_user default deferrable desc distinct do else end
-            except false fetch for foreign freeze from full grant group having ilike in initially inner intersect into
-            is isnull join lateral leading left like limit localtime localtimestamp natural not notnull null offset on
-            only or order outer overlaps placing primary references returning right select session_user similar some
-            symmetric table tablesample then to trailing true union unique user using variadic verbose when where
-            window with
-            """);
-
     /** Words that name an output column only after AS. */
     static final Set<String> LABELS_NEEDING_AS = words("""
             array as char character create day except fetch filter for from grant group having hour intersect into

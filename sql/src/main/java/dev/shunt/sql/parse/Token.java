@@ -2,6 +2,7 @@ package dev.shunt.sql.parse;
 
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.scan.TokenScanner;
+import dev.shunt.value.Quoting;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -29,6 +30,6 @@ record Token(TokenKind kind, String text, int start, int end) {
 
     /** Whether this can name a table or a column. */
     boolean isName() {
-        return kind == TokenKind.QUOTED_NAME || (kind == TokenKind.WORD && !Keywords.RESERVED.contains(text));
+        return kind == TokenKind.QUOTED_NAME || (kind == TokenKind.WORD && !Quoting.RESERVED.contains(text));
     }
 }

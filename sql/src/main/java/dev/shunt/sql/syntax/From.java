@@ -16,8 +16,9 @@ public sealed interface From {
         }
     }
 
-    /** A function, which sees the items to its left. {@code numbered} is WITH ORDINALITY. */
-    record Invoked(Expr.Invocation call, boolean numbered, Optional<Alias> alias) implements From {}
+    /** A function, which sees the items to its left. {@code numbered} is WITH ORDINALITY. {@code types} are those of the alias's columns, if it gives any. */
+    record Invoked(Expr.Invocation call, boolean numbered, Optional<Alias> alias, List<TypeName> types)
+            implements From {}
 
     record Derived(Query query, boolean lateral, Alias alias) implements From {}
 
