@@ -67,6 +67,7 @@ public final class JsonBuilders {
                 .takes("json[], text -> json")
                 .by(o -> o.binary((ArrayValue parts, String layout) ->
                         Layout.valueOf(layout).join(parts)))
+                .givesNulls()
                 .grows()
                 .neverFails();
     }

@@ -37,11 +37,14 @@ public final class JsonTexts {
             this.close = close;
         }
 
-        /** Each part is a JSON or NULL. An object's are keys and values in turn. */
+        /** Each part is a JSON or NULL. An object's are keys and values in turn. NULL if a key is, as one that has failed leniently. */
         public String join(ArrayValue parts) {
             var out = new StringBuilder(open);
             int count = 0;
             for (Object part : parts.elements()) {
+                if (part == null && count % 2 == 0 && open.startsWith("{")) {
+                    return null;
+                }
                 if (count > 0) {
                     out.append(count % 2 == 1 ? afterOdd : afterEven)
                             .append(this == LINES && part != null ? "\n " : "");
