@@ -152,6 +152,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [What each store costs](store-costs.md)
 - [MIN and MAX in two stages](two-stage-extremes.md)
 - [Percentiles and ordered aggregates that do not read their group](percentiles.md)
+- [Everyday functions are formulas over a few new ones](everyday-sql.md)
 - [Groups before lookups](groups-before-lookups.md)
 - [Row numbers, reversed windows and keys of sessions on a stack](more-on-a-stack.md)
 - [Joins on a range, and to the latest row](range-joins.md)

@@ -29,3 +29,17 @@ which would cancel the wrong connections. So the query computes only their argum
 SQL gained real arrays at the same time. The catalogs still use text for theirs, and guess from a column's name whether the
 elements are numbers. Declaring those columns as arrays would remove most of the rewriting, but PostgreSQL's `int2vector` starts
 at 0 and prints without braces, which drivers rely on. That [gave wrong answers](bugs/catalog-dialect.md), and now only vectors are texts.
+
+## Reflection and comments
+SQLAlchemy 2, pandas, drizzle-kit and `pg_dump --schema-only` all failed. We logged what each sends to PostgreSQL, added the catalogs that were
+missing, and now compare the real programs' output on both (`ReflectionIT`). No query is matched by its text.
+
+- **One line of the parser** stopped SQLAlchemy: it took `pg_catalog.pg_class.relname` for a call.
+- **Shunt's own schemas** were dumped as if they were the user's. PostgreSQL's way to say otherwise is an extension with a built-in OID, so they are its members.
+- **A stand-in for an empty catalog had columns of text**, so a join by its OID failed. Columns that are named as OIDs are now `BIGINT`.
+- **`pg_rewrite` stays empty.** With rules in it, `pg_dump --data-only` would need a real `WITH RECURSIVE`. So views depend on their inputs directly, which
+  orders their definitions but not their `REFRESH`.
+- **Comments are read from the live text,** and so need no new format. We did not make them definitions, as grants are, which would have merged them:
+  the ledger replays edits by cutting files into definitions, and nodes of two releases would then cut differently.
+
+The dialect still guesses from names whether a `regclass` is a name or an OID. A real type for it would end that.

@@ -73,6 +73,20 @@ require_postgres_18() {
   }
 }
 
+# Sets PYTHON_BIN, unless that is set. Debian's SQLAlchemy is older than version 2, so it comes from conda-forge.
+require_python_clients() {
+  local home=$HOME/.cache/shunt/python
+  if [[ -z ${PYTHON_BIN:-} && ! -x $home/bin/python ]] && command -v micromamba >/dev/null; then
+    echo "Installing SQLAlchemy and pandas in $home..." >&2
+    micromamba create -q -y -p "$home" --override-channels -c conda-forge 'sqlalchemy=2.1.*' 'pandas=3.*' psycopg2 psycopg >&2
+  fi
+  export PYTHON_BIN=${PYTHON_BIN:-$home/bin}
+  [[ -x $PYTHON_BIN/python ]] || {
+    echo "The tests need SQLAlchemy 2, pandas, psycopg and psycopg2. Install micromamba, or set PYTHON_BIN to the folder of a python that has them." >&2
+    exit 1
+  }
+}
+
 # At a terminal it asks first.
 install_package() {
   command -v apt-get >/dev/null || return 1

@@ -188,6 +188,28 @@ class GrantsIT {
     }
 
     @Test
+    void commentsAndDependenciesTellNothingOfHiddenTables() throws SQLException {
+        apply(GRAPH + GRANTS + """
+                COMMENT ON TABLE staff IS 'secret';
+                COMMENT ON COLUMN staff.name IS 'secret';
+                COMMENT ON SCHEMA vault IS 'secret';
+                CREATE VIEW vault.keys AS SELECT code FROM staff;
+                CREATE INDEX by_name ON staff (name);
+                COMMENT ON INDEX by_name IS 'secret';
+                COMMENT ON VIEW directory IS 'open';""");
+        String told = """
+                SELECT (SELECT count(*) FROM pg_description WHERE description = 'secret'),
+                    obj_description('public.staff'::regclass, 'pg_class'), col_description('public.staff'::regclass, 2),
+                    obj_description('directory'::regclass),
+                    (SELECT count(*) FROM pg_depend WHERE refobjid = 'public.staff'::regclass) > 0,
+                    (SELECT count(*) FROM pg_stat_user_indexes WHERE relname = 'staff'),
+                    (SELECT count(*) FROM shunt.queries WHERE name NOT IN (SELECT live_name FROM shunt.relations WHERE kind = 'view'))""";
+
+        assertThat(rows(admin, told)).isEqualTo("4,secret,secret,open,t,3,0");
+        assertThat(rows(ana, told)).isEqualTo("0,null,null,open,f,0,0");
+    }
+
+    @Test
     void aStoreShowsItsCostsAndItsHeaviestKeyToWhoeverMayReadThat() throws SQLException {
         String store = "SELECT %s FROM shunt.stores WHERE views = '{newest}'";
         execute(

@@ -22,6 +22,7 @@ import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.planner.reuse.Shortcut;
 import dev.shunt.planner.tables.RefitPlanning;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.parse.Comments;
 import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
@@ -236,6 +237,12 @@ public final class Planner {
                         live,
                         altering(List.of(Definition.TimeZone.NAME), "no table or view depends on it yet", plan),
                         firstFreeNumber);
+            }
+            // So do comments, which the catalog takes from the live text.
+            List<String> comments = Comments.in(written).differingFrom(Comments.in(desired));
+            if (!comments.isEmpty()) {
+                return PlanValidator.validated(
+                        live, altering(comments, "only the catalog shows it", plan), firstFreeNumber);
             }
         }
         return new Plan(List.of(), live.dataflow(), live, firstFreeNumber, Map.of());

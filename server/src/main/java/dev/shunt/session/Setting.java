@@ -25,6 +25,7 @@ enum Setting {
     INTEGER_DATETIMES("integer_datetimes", "on"),
     IS_SUPERUSER("is_superuser", "off"),
     SESSION_AUTHORIZATION("session_authorization", "shunt"),
+    DEFAULT_TABLE_ACCESS_METHOD("default_table_access_method", "heap"),
     MAX_IDENTIFIER_LENGTH("max_identifier_length", "63"),
     VERSION("version", "PostgreSQL 15.0 (Shunt)"),
     PASSWORD_ENCRYPTION("password_encryption", "scram-sha-256"),

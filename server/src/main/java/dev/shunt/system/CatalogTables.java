@@ -4,10 +4,13 @@ import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Privilege;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
-import dev.shunt.expression.Expressions;
+import dev.shunt.expression.Expression;
+import dev.shunt.sql.parse.Comments;
 import dev.shunt.system.dialect.Oids;
 import dev.shunt.value.ArrayValue;
+import dev.shunt.value.Quoting;
 import dev.shunt.value.Type;
+import dev.shunt.value.ValueText;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -97,9 +100,10 @@ final class CatalogTables {
                                 .map(table -> key(
                                         table,
                                         ", ",
-                                        column -> table.columns().get(column).name())),
+                                        column -> Quoting.name(
+                                                table.columns().get(column).name()))),
                         entry.liveName,
-                        Oids.of(entry.schema, ""),
+                        Oids.ofSchema(entry.schema),
                         privilegesOn(entry, viewer)));
     }
 
@@ -135,6 +139,37 @@ final class CatalogTables {
                         .map(grantee -> ClusterTables.row(name, grantee, privilege.name()))));
     }
 
+    /** Those on the live tables, views and indexes that are listed, on their columns and on their schemas. */
+    Stream<Object[]> comments(Comments comments) {
+        List<Entry> live = catalog.relations().keySet().stream()
+                .map(this::entry)
+                .filter(entry -> entry.liveName.isPresent())
+                .toList();
+        var rows = new ArrayList<Object[]>();
+        for (Entry entry : live) {
+            String name = entry.liveName.orElseThrow();
+            for (int ordinal = 0;
+                    ordinal <= (catalog.isIndex(name) ? 0 : entry.fields().size());
+                    ordinal++) {
+                Comments.Subject subject = ordinal == 0
+                        ? new Comments.OfRelation(name)
+                        : new Comments.OfColumn(
+                                name, entry.fields().get(ordinal - 1).name());
+                rows.add(ClusterTables.row(entry.oid(), Oids.RELATIONS, ordinal, comments.on(subject)));
+            }
+        }
+        Stream.concat(Stream.of("public"), live.stream().map(Entry::schema))
+                .distinct()
+                .forEach(schema -> rows.add(ClusterTables.row(
+                        Oids.ofSchema(schema),
+                        Oids.SCHEMAS,
+                        0,
+                        comments.on(new Comments.OfSchema(schema))
+                                .or(() ->
+                                        Optional.of("standard public schema").filter(_ -> schema.equals("public"))))));
+        return rows.stream().filter(row -> row[row.length - 1] != null);
+    }
+
     Stream<Object[]> columns() {
         return entries.stream()
                 .flatMap(entry ->
@@ -155,7 +190,19 @@ final class CatalogTables {
                 stored.filter(TableDefinition.ColumnDefinition::notNull).isPresent(),
                 stored.map(TableDefinition.ColumnDefinition::defaultValue)
                         .filter(constant -> constant.value() != null)
-                        .map(constant -> Expressions.describe(constant, List.of())));
+                        .map(CatalogTables::written));
+    }
+
+    /** As PostgreSQL prints a default, which tools take apart. */
+    private static String written(Expression.Constant constant) {
+        if (constant.value() instanceof Boolean truth) {
+            return truth.toString();
+        }
+        String text = ValueText.format(constant.value());
+        Type type = constant.type().unconstrained();
+        return type.kind().number() && text.matches("[0-9.]+")
+                ? text
+                : "'" + text.replace("'", "''") + "'::" + (type.kind() == Type.Kind.CHAR ? "bpchar" : type.sqlName());
     }
 
     private static String key(TableDefinition table, String separator, IntFunction<String> column) {

@@ -10,6 +10,7 @@ import dev.shunt.change.TableWork;
 import dev.shunt.database.Database;
 import dev.shunt.estimate.sample.HeavyKey;
 import dev.shunt.estimate.sample.StoreUsage;
+import dev.shunt.sql.parse.Comments;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Timestamp;
 import dev.shunt.value.Type;
@@ -40,6 +41,18 @@ record ClusterTables(
                 askForAnyone(MigrationApi.LINEAGE).relations().stream()
                         .filter(relation -> viewer.reads(relation.name()))
                         .map(relation -> row(relation.name(), relation.path(), relation.sql()));
+            case "shunt.queries" ->
+                askForAnyone(MigrationApi.LINEAGE).relations().stream()
+                        .filter(relation -> viewer.reads(relation.name()))
+                        .flatMap(relation -> ViewQuery.of(relation.sql()).stream()
+                                .map(query -> row(
+                                        relation.name(),
+                                        query.text(false),
+                                        query.text(true),
+                                        new ArrayValue(List.copyOf(query.inputs())))));
+            case "shunt.comments" ->
+                listing.comments(
+                        Comments.in(askForAnyone(MigrationApi.EXPORT).files().orElse(List.of())));
             case "shunt.freshness" -> freshness(askForAnyone(StatusApi.STATUS));
             case "shunt.sizes" ->
                 StatusApi.SIZES.call(unguarded, new StatusApi.SizesRequest(Optional.empty())).relations().stream()

@@ -8,6 +8,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.value.ArrayValue;
 import dev.shunt.value.Lists;
 import dev.shunt.value.Quoting;
+import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -39,7 +40,7 @@ final class IndexListing {
         boolean primary = index.table().isPresent();
         var names = new ArrayList<>(namesOf(index));
         names.subList(names.size() - definition.computed().size(), names.size()).clear();
-        definition.computed().forEach(value -> names.add("(" + Expressions.describe(value, names) + ")"));
+        definition.computed().forEach(value -> names.add(asKey(Expressions.describe(value, names))));
         List<String> included =
                 definition.included().stream().map(Quoting::name).toList();
         List<String> columns = Lists.concatenate(
@@ -81,7 +82,29 @@ final class IndexListing {
                 new ArrayValue(List.copyOf(columns)),
                 predicate,
                 sql.toString(),
-                index.liveName());
+                index.liveName(),
+                definition.key().stream()
+                        .map(key -> Integer.toString(
+                                operatorClassOf(key.value().type().kind())))
+                        .collect(Collectors.joining(" ")),
+                Optional.of(String.join(
+                                ", ",
+                                names.subList(
+                                        names.size() - definition.computed().size(), names.size())))
+                        .filter(formulas -> !formulas.isEmpty()));
+    }
+
+    /** Only a call of a function may stand without brackets. */
+    private static String asKey(String formula) {
+        return formula.matches("[a-z_0-9]+\\([^()]*\\)") ? formula : "(" + formula + ")";
+    }
+
+    /** As {@code pg_opclass} numbers them. All arrays share one, and so do TEXT and VARCHAR. */
+    private static int operatorClassOf(Type.Kind kind) {
+        return 10_000
+                + (kind.isArray()
+                        ? 0
+                        : (kind.textual() ? Type.Kind.TEXT : kind).descriptor().oid());
     }
 
     private static List<String> namesOf(CatalogTables.Entry entry) {

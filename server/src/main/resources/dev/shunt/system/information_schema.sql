@@ -25,7 +25,8 @@ CREATE MATERIALIZED VIEW "information_schema.columns" AS
     CASE WHEN t.name IN ('int2', 'int4', 'int8') THEN 0 ELSE type_scale END AS numeric_scale,
     CASE WHEN t.name = 'date' THEN 0 WHEN category IN ('D', 'T') THEN coalesce(type_precision, 6) END AS datetime_precision,
     'shunt' AS udt_catalog, 'pg_catalog' AS udt_schema, t.name AS udt_name, 'NO' AS is_identity, 'NEVER' AS is_generated,
-    NULL AS identity_generation, NULL AS generation_expression, NULL AS collation_name, NULL AS character_set_name
+    NULL AS identity_generation, NULL AS identity_start, NULL AS identity_increment, NULL AS identity_maximum,
+    NULL AS identity_minimum, 'NO' AS identity_cycle, NULL AS generation_expression, NULL AS collation_name, NULL AS character_set_name
   FROM shunt.relations r JOIN shunt.columns c ON relation = r.oid JOIN shunt.types t ON sql_name = base_type;
 
 CREATE MATERIALIZED VIEW "information_schema.table_constraints" AS
@@ -38,3 +39,7 @@ CREATE MATERIALIZED VIEW "information_schema.key_column_usage" AS
     'shunt' AS table_catalog, schema AS table_schema, r.name AS table_name, c.name AS column_name, n AS ordinal_position
   FROM shunt.relations r CROSS JOIN shunt.numbers JOIN shunt.columns c ON relation = r.oid
   WHERE kind = 'table' AND split_part(key_positions, ',', n) = ordinal::text;
+
+CREATE MATERIALIZED VIEW "information_schema.constraint_column_usage" AS
+  SELECT table_catalog, table_schema, table_name, column_name, constraint_catalog, constraint_schema, constraint_name
+  FROM information_schema.key_column_usage;

@@ -22,7 +22,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_am" AS SELECT 403::bigint AS oid, 'btree
 CREATE MATERIALIZED VIEW "pg_catalog.pg_class" AS
   SELECT r.oid, relname, n.oid AS relnamespace, 0 AS reltype, 0 AS reloftype, 10 AS relowner,
     CASE relkind WHEN 'i' THEN 403 ELSE 0 END AS relam, 0 AS reltablespace, 0 AS relpages, -1::float8 AS reltuples,
-    0 AS reltoastrelid, has_key AS relhasindex, false AS relisshared, 'p' AS relpersistence, relkind,
+    0 AS relallvisible, 0 AS reltoastrelid, has_key AS relhasindex, false AS relisshared, 'p' AS relpersistence, relkind,
     0 AS relchecks, false AS relhasrules, false AS relhastriggers, false AS relhassubclass, false AS relrowsecurity,
     false AS relforcerowsecurity, true AS relispopulated, 'd' AS relreplident, false AS relispartition, NULL::text[] AS relacl,
     NULL::text[] AS reloptions, NULL AS relpartbound, 0 AS relfrozenxid, 0 AS relminmxid, 0 AS relfilenode, 1259 AS tableoid
@@ -46,7 +46,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_type" AS
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_attribute" AS
   SELECT relation AS attrelid, c.name AS attname, t.oid::bigint AS atttypid, -1 AS attstattarget, length AS attlen,
-    ordinal AS attnum, 0 AS attndims,
+    ordinal AS attnum, (category = 'A' AND relation IN (SELECT oid FROM shunt.relations WHERE kind = 'table'))::int AS attndims,
     coalesce(header + coalesce(type_precision * 65536 + type_scale, type_precision), -1) AS atttypmod, 'p' AS attstorage,
     '' AS attcompression, not_null AS attnotnull, default_value IS NOT NULL AS atthasdef, '' AS attidentity,
     '' AS attgenerated, false AS attisdropped, true AS attislocal, 0 AS attinhcount, 0 AS attcollation, NULL::text[] AS attacl,
@@ -66,8 +66,19 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_index" AS
   SELECT oid AS indexrelid, relation AS indrelid, cardinality(columns) AS indnatts, key_width AS indnkeyatts,
     is_primary AS indisunique, is_primary AS indisprimary, false AS indisclustered, true AS indisvalid, false AS indisreplident,
     true AS indimmediate, false AS indnullsnotdistinct, positions AS indkey, options AS indoption,
-    NULL AS indexprs, predicate AS indpred, true AS indisready, true AS indislive, false AS indisexclusion
+    classes AS indclass, formulas AS indexprs, predicate AS indpred, true AS indisready, true AS indislive, false AS indisexclusion
   FROM shunt.indexes;
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_opclass" AS
+  SELECT 10000::bigint + id AS oid, 403 AS opcmethod, name || '_ops' AS opcname, 11 AS opcnamespace, 10 AS opcowner,
+    type AS opcintype, true AS opcdefault, 2616 AS tableoid
+  FROM (SELECT oid, oid, name FROM shunt.types WHERE category <> 'A' AND name NOT IN ('json', 'varchar')
+        UNION ALL VALUES (0, 2277, 'array')) AS classes (id, type, name);
+
+CREATE MATERIALIZED VIEW "pg_catalog.pg_stat_user_indexes" AS
+  SELECT relation AS relid, i.oid AS indexrelid, i.schema AS schemaname, r.name AS relname, i.name AS indexrelname,
+    NULL::bigint AS idx_scan, NULL::bigint AS idx_tup_read, NULL::bigint AS idx_tup_fetch
+  FROM shunt.indexes i JOIN shunt.relations r ON r.oid = relation;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_indexes" AS
   SELECT i.schema AS schemaname, r.name AS tablename, i.name AS indexname, NULL AS tablespace, definition AS indexdef
@@ -82,7 +93,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_constraint" AS
   WHERE key_oid IS NOT NULL;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_description" AS
-  SELECT 0::bigint AS objoid, 0::bigint AS classoid, 0 AS objsubid, '' AS description WHERE false;
+  SELECT object AS objoid, catalog AS classoid, ordinal AS objsubid, comment AS description FROM shunt.comments;
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_collation" AS SELECT 950::bigint AS oid, 'C' AS collname,
   11 AS collnamespace, 10 AS collowner, -1 AS collencoding, 'C' AS collcollate, 'C' AS collctype, 3456 AS tableoid;
@@ -103,6 +114,11 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_roles" AS
     false AS rolcreatedb, true AS rolcanlogin, false AS rolreplication, -1 AS rolconnlimit,
     NULL::timestamptz AS rolvaliduntil, false AS rolbypassrls, NULL::text[] AS rolconfig;
 
+CREATE MATERIALIZED VIEW "pg_catalog.pg_user" AS
+  SELECT rolname AS usename, oid AS usesysid, rolcreatedb AS usecreatedb, rolsuper AS usesuper, rolreplication AS userepl,
+    rolbypassrls AS usebypassrls, '********' AS passwd, rolvaliduntil AS valuntil, rolconfig AS useconfig
+  FROM pg_catalog.pg_roles;
+
 CREATE MATERIALIZED VIEW "pg_catalog.pg_stat_user_tables" AS
   SELECT oid AS relid, schema AS schemaname, name AS relname, estimated_rows AS n_live_tup
   FROM shunt.relations LEFT JOIN (SELECT name AS live_name, estimated_rows, estimated_bytes FROM shunt.sizes) s USING (live_name)
@@ -114,11 +130,24 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_statio_all_tables" AS
 CREATE MATERIALIZED VIEW "pg_catalog.pg_views" AS
   SELECT schema AS schemaname, name AS viewname, 'shunt' AS viewowner, NULL AS definition FROM shunt.relations WHERE kind = 'system';
 
--- Catalogs of what Shunt does not have. These need columns, as clients read them through outer joins. EmptyCatalogs has the rest.
-CREATE MATERIALIZED VIEW "pg_catalog.pg_depend" AS
-  SELECT 0::bigint AS classid, 0::bigint AS objid, 0 AS objsubid, 0::bigint AS refclassid, 0::bigint AS refobjid,
-    0 AS refobjsubid, '' AS deptype WHERE false;
+-- The schemas shunt and held belong to a built-in extension, so that pg_dump leaves them out.
+CREATE MATERIALIZED VIEW "pg_catalog.pg_extension" AS
+  SELECT 2204::bigint AS oid, 'shunt' AS extname, 10 AS extowner, 11 AS extnamespace, false AS extrelocatable,
+    '1.0' AS extversion, NULL::bigint[] AS extconfig, NULL::text[] AS extcondition, 3079 AS tableoid;
 
+-- There are no rules, so a view itself depends on what it reads.
+CREATE MATERIALIZED VIEW "pg_catalog.pg_depend" AS
+  SELECT classid::bigint, objid, 0 AS objsubid, refclassid::bigint, refobjid::bigint, 0 AS refobjsubid, deptype
+  FROM (SELECT 2615, oid, 3079, 2204, 'e' FROM pg_catalog.pg_namespace WHERE nspname IN ('shunt', 'held')
+        UNION ALL
+        SELECT 1259, oid, 3079, 2204, 'e' FROM shunt.relations WHERE schema IN ('shunt', 'held')
+        UNION ALL
+        SELECT 1259, reader.oid, 1259, source.oid, 'n'
+        FROM shunt.queries q CROSS JOIN unnest(inputs) AS input
+        JOIN shunt.relations reader ON reader.live_name = q.name JOIN shunt.relations source ON source.live_name = input)
+    AS dependencies (classid, objid, refclassid, refobjid, deptype);
+
+-- Catalogs of what Shunt does not have. These need columns, as clients read them through outer joins. EmptyCatalogs has the rest.
 CREATE MATERIALIZED VIEW "pg_catalog.pg_enum" AS
   SELECT 0::bigint AS oid, 0::bigint AS enumtypid, 0::real AS enumsortorder, '' AS enumlabel WHERE false;
 
@@ -135,8 +164,8 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_tables" AS
   SELECT schema AS schemaname, name AS tablename, 'shunt' AS tableowner FROM shunt.relations WHERE kind = 'table';
 
 CREATE MATERIALIZED VIEW "pg_catalog.pg_matviews" AS
-  SELECT schema AS schemaname, r.name AS matviewname, 'shunt' AS matviewowner, true AS ispopulated, sql AS definition
-  FROM shunt.relations r LEFT JOIN shunt.definitions d ON d.name = live_name
+  SELECT schema AS schemaname, r.name AS matviewname, 'shunt' AS matviewowner, true AS ispopulated, query AS definition
+  FROM shunt.relations r LEFT JOIN shunt.queries d ON d.name = live_name
   WHERE kind = 'view';
 
 -- The places that an array can have, as the longest is a key.

@@ -8,7 +8,7 @@ CREATE TABLE "shunt.relations" (
 -- With the primary keys. Positions and options are as in pg_index.
 CREATE TABLE "shunt.indexes" (
   oid BIGINT PRIMARY KEY, schema TEXT, name TEXT, relation BIGINT, is_primary BOOLEAN, key_width INT, positions TEXT,
-  options TEXT, columns TEXT[], predicate TEXT, definition TEXT, live_name TEXT);
+  options TEXT, columns TEXT[], predicate TEXT, definition TEXT, live_name TEXT, classes TEXT, formulas TEXT);
 
 CREATE TABLE "shunt.columns" (
   relation BIGINT, ordinal INT, name TEXT, base_type TEXT, type_precision INT, type_scale INT, not_null BOOLEAN,
@@ -17,6 +17,12 @@ CREATE TABLE "shunt.columns" (
 CREATE TABLE "shunt.grants" (name TEXT, grantee TEXT, privilege TEXT, PRIMARY KEY (name, grantee, privilege));
 
 CREATE TABLE "shunt.definitions" (name TEXT PRIMARY KEY, path TEXT, sql TEXT);
+
+-- A view's query as it was written, and with a schema at each name.
+CREATE TABLE "shunt.queries" (name TEXT PRIMARY KEY, query TEXT, qualified_query TEXT, inputs TEXT[]);
+
+-- As in pg_description.
+CREATE TABLE "shunt.comments" (object BIGINT, catalog BIGINT, ordinal INT, comment TEXT, PRIMARY KEY (object, catalog, ordinal));
 
 CREATE TABLE "shunt.freshness" (
   name TEXT PRIMARY KEY, state TEXT, commit_point BIGINT, lag_seconds DOUBLE PRECISION, seconds_left DOUBLE PRECISION);

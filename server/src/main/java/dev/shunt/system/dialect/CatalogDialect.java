@@ -13,9 +13,10 @@ import java.util.regex.Pattern;
 
 /** Tells the queries that may need the system tables from all others, and rewrites what only the catalogs have. */
 public final class CatalogDialect {
-    private static final String NAMES = "pg_catalog|information_schema|current_(catalog|schema|user|role)|session_user";
+    private static final String NAMES =
+            "pg_catalog|information_schema|current_(catalog|schema|user|role)|session_user|regclass";
     private static final String FUNCTIONS =
-            "pg_\\w+|current_(database|schemas|setting)|set_config|version|to_regclass|has_\\w+_privilege";
+            "pg_\\w+|current_(database|schemas|setting)|set_config|version|to_regclass|has_\\w+_privilege|(obj|col)_description";
     private static final Pattern HINT = Pattern.compile(NAMES + "|shunt|" + FUNCTIONS, Pattern.CASE_INSENSITIVE);
     private static final Pattern NAME = Pattern.compile(NAMES);
     private static final Pattern FUNCTION = Pattern.compile(FUNCTIONS);

@@ -10,9 +10,9 @@ import java.util.stream.Collectors;
  */
 final class EmptyCatalogs {
     private static final Set<String> NAMES = Set.of("""
-            pg_amop pg_amproc pg_auth_members pg_cast pg_conversion pg_default_acl pg_depend pg_enum pg_event_trigger pg_extension
+            pg_amop pg_amproc pg_auth_members pg_cast pg_conversion pg_default_acl pg_enum pg_event_trigger
             pg_foreign_data_wrapper pg_foreign_server pg_foreign_table pg_inherits pg_init_privs pg_language pg_largeobject_metadata
-            pg_opclass pg_operator pg_opfamily pg_options_to_table pg_partitioned_table pg_policies pg_policy pg_proc pg_publication
+            pg_operator pg_opfamily pg_options_to_table pg_partitioned_table pg_policies pg_policy pg_proc pg_publication
             pg_publication_namespace pg_publication_rel pg_rewrite pg_seclabels pg_sequence pg_sequences pg_statistic_ext
             pg_subscription pg_transform pg_trigger pg_ts_config pg_ts_dict pg_ts_parser pg_ts_template pg_user_mappings
             """.strip().split("\\s+"));
@@ -85,8 +85,16 @@ final class EmptyCatalogs {
     /** A SELECT with the same names and rows. What a star stands for is left out. */
     static List<Piece> standIn(List<Piece> select) {
         return Piece.parse(Piece.items(selectList(select)).stream()
-                .map(item -> "NULL AS " + nameOf(item))
+                .map(item -> (isOid(item) ? "NULL::bigint AS " : "NULL AS ") + nameOf(item))
                 .collect(Collectors.joining(", ", "SELECT ", giveNulls(select) ? "" : " WHERE false")));
+    }
+
+    /** Whether it is a column of OIDs, by which the stand-in may be joined. */
+    private static boolean isOid(List<Piece> item) {
+        List<Piece> value = item.subList(0, Piece.find(item, 0, piece -> piece.is("as")));
+        return !value.isEmpty()
+                && Oids.isColumn(value.getLast())
+                && (value.size() == 1 || value.get(value.size() - 2).is("."));
     }
 
     private static String nameOf(List<Piece> item) {

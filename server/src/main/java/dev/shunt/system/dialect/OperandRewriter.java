@@ -33,8 +33,11 @@ final class OperandRewriter {
             "in",
             "like");
     private static final Map<String, String> TYPES = Map.of("oid", "bigint", "name", "text", "regproc", "text");
-    private static final Set<String> OID_TYPES = Set.of("regclass", "regtype", "regnamespace");
-    private static final Set<String> OIDS_OF_TYPES = Set.of("oid", "atttypid");
+
+    /** The functions that give the OID for a name, by the type that it is cast to. */
+    private static final Map<String, String> FINDERS =
+            Map.of("regclass", "shunt_relation", "regtype", "shunt_type", "regnamespace", "shunt_namespace");
+
     private static final Set<String> AFTER_A_TABLE = Set.of(
             "where",
             "group",
@@ -62,7 +65,7 @@ final class OperandRewriter {
      * The catalogs' vectors, also under the drivers' aliases. They are texts such as "1 2", since they print so. An array
      * can have such a name too, so what is written for them goes by the type.
      */
-    private static final String VECTOR_NAME = "(\"?\\w+\"?\\s*\\.\\s*)*\"?(\\w+_)?ind(key|option)\"?";
+    private static final String VECTOR_NAME = "(\"?\\w+\"?\\s*\\.\\s*)*\"?(\\w+_)?ind(key|option|class)\"?";
 
     private static final String VECTOR_CAST = "shunt_if_text(%1$s, %1$s, %1$s::%2$s[])";
     private static final Pattern VECTOR =
@@ -197,6 +200,11 @@ final class OperandRewriter {
         pieces.addAll(Piece.parse("::"));
         pieces.addAll(inside.subList(as + 1, inside.size()));
         drop(1);
+        if (followsOidEquals(0) && pieces.getLast().isAny(FINDERS.keySet())) {
+            // What it means depends on the comparison, so it is read again in its place.
+            withLiteralBare(pieces).reversed().forEach(rest::addFirst);
+            return;
+        }
         written.add(new Piece.Done("(" + Piece.join(rewrite(withLiteralBare(pieces))) + ")"));
     }
 
@@ -234,11 +242,17 @@ final class OperandRewriter {
             // It is still subscripted from 0, as no other array is.
             rest.remove();
             written.add(new Piece.Done(VECTOR_CAST.formatted(takeOperand(), TYPES.getOrDefault(type, type))));
-        } else if (array && OID_TYPES.contains(type)) {
+        } else if (type.equals("regtype") && isLiteral() && (array || followsWhen())) {
+            String names = ((Piece.Token) written.removeLast()).value();
+            if (array) {
+                rest.remove();
+            }
+            written.add(new Piece.Done(array ? Oids.ofTypes(names) : Oids.ofType(names)));
+        } else if (array && FINDERS.containsKey(type)) {
             written.add(new Piece.Done(":: bigint"));
         } else if (type.equals("regclass") && !isLiteral() && isCastToOid()) {
             written.add(Functions.require("shunt_relation", takeOperand()));
-        } else if (!OID_TYPES.contains(type)) {
+        } else if (!FINDERS.containsKey(type)) {
             written.add(new Piece.Token(TokenKind.PUNCTUATION, "::", "::"));
             written.add(new Piece.Token(TokenKind.WORD, type, TYPES.getOrDefault(type, type)));
         } else if (type.equals("regclass")
@@ -249,15 +263,26 @@ final class OperandRewriter {
             written.add(new Piece.Done(Oids.ofWritten(name)));
         } else {
             String operand = takeOperand();
-            written.add(
-                    Functions.require(type.equals("regtype") && followsOidEquals(0) ? "shunt_type" : type, operand));
+            written.add(Functions.require(followsOidEquals(0) && !isCastOn() ? FINDERS.get(type) : type, operand));
         }
     }
 
-    /** A type is written as its name, unless it is compared with an OID. The last so many pieces are its own. */
+    /** A type, a schema or a relation is written as its name, unless it is compared with an OID. The last so many pieces are its own. */
     private boolean followsOidEquals(int own) {
         int end = written.size() - own;
-        return end > 1 && written.get(end - 1).is("=") && written.get(end - 2).isAny(OIDS_OF_TYPES);
+        return end > 1 && written.get(end - 1).is("=") && Oids.isColumn(written.get(end - 2));
+    }
+
+    /** Whether the literal that was written last is a whole case of {@code CASE atttypid WHEN}. */
+    private boolean followsWhen() {
+        return written.size() > 1
+                && written.get(written.size() - 2).is("when")
+                && !rest.isEmpty()
+                && rest.peek().is("then");
+    }
+
+    private boolean isCastOn() {
+        return !rest.isEmpty() && rest.peek().is("::");
     }
 
     private boolean isLiteral() {

@@ -125,7 +125,7 @@ final class OperandParser {
         if (TypeParser.seesTypedLiteral(tokens)) {
             return TypeParser.typedLiteral(tokens);
         }
-        if (tokens.accept("pg_catalog", ".")) {
+        if (tokens.peek(3).is("(") && tokens.accept("pg_catalog", ".")) {
             return invocations.invocation(tokens.label());
         }
         return column(offset);
