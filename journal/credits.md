@@ -50,7 +50,20 @@ by itself is not known. The last row misses the aim in the build's last seconds,
 ## On forty machines
 In [that run](forty-machines-with-one-window.md) five robbed machines set the epochs' pace, and were up to 90% busy. Credits held little there: such a node's epoch kept about one of its four cores busy, so three counted as free.
 Holding it to the floor whenever others wait for it was considered, and not built. Those machines lost as much time to their neighbours without elastic work (45-49%) as with it (47%), and they were also the ones for which each
-stage of a backfill waited. Elastic work may still delay their epochs, through caches, the collector and the transport. That needs a run with real stolen time, with and without such a rule.
+stage of a backfill waited.
+
+### Tried, and not taken: a crowded task counts as several cores
+In [the fifth run](where-the-time-goes.md#after-merges-were-paced), the epochs' threads of the machine that held the writers ran for 0.35 s a second, and waited for a core for 1.11. Its backfill ran for 0.76.
+So the question for real machines was whether its epochs get shorter if a task counts as the cores that it takes by the clock, and elastic work takes its least share at the barriers ([the patch](spikes/crowded-tasks.patch)).
+One robbed machine is enough for that, so twelve ran `parcels` with the load that each of forty has, and all switched between the two rules every 8 s. It took 13 core-hours.
+
+| In change 11; old rule, new rule | An epoch's threads wait, for each second that they run | The backfill's cores |
+|---|--:|--:|
+| A machine that lost a third of its time to neighbours | 1.8, 2.1 | 1.03, 0.80 |
+| One on which a real-time loop took half of each core, for 23 s | 4.8, 4.6 | 0.68, 0.40 |
+
+**It gained nothing, and cost that machine's backfill a fifth or more.** The threads wait for each other, for the transport and for the hypervisor, and hardly for a backfill at nice 5.
+The run did show [what the window got wrong](write-window.md#work-that-does-not-depend-on-the-rows).
 
 ## Lines and constants
 | | Before | After |

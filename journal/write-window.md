@@ -6,6 +6,7 @@ cost. Slow barriers made rows seem dear, so fewer were let in, which did not sho
 ## The design
 - **Workers measure.** `TaskTimes` counts the time in which any task of the epoch runs, and the part of that which was on a processor. An epoch's work is the processor time of one of its [busier nodes](#on-forty-real-machines), or half its busy time if that is more.
   The window leaves room for cores that are four times slower, so a node that is merely crowded by a backfill uses up that room before it slows anybody. A replay has no backfill beside it.
+- **`FixedWork`** takes out the part that [does not depend on the rows](#work-that-does-not-depend-on-the-rows). A replay counts it once.
 - **They also tell while an epoch runs,** with each probe. So rows that have become costly stop writers within a second, and a slow barrier never does. The clock cannot tell the two apart until the epoch has ended.
 - **`RowPrices`** turns that into seconds for a row of each table. Each recorded checkpoint carries the prices to all voters, and so to the next coordinator. They outlive a swap for traffic that goes on through it.
   A table that rested starts again with 5,000 rows, or a load from before the views would vouch for the next one.
@@ -89,7 +90,22 @@ Now only the node at the upper quartile gets that room, and the busiest gets 2.5
 | **2.5** | **100%; 98%** | 11.0, and **9.6** |
 | 3 | 100%; 98% | 11.8, and 10.2 |
 
-**This has not run on the real machines.** A node that is busy for well over a second in each epoch will still slow writers, though fewer rows would not help it. The next step is to learn that part of its work apart from the rows' price.
+## Work that does not depend on the rows
+On real machines, the busiest node took 0.4 to 0.8 s for an epoch of 3,000 rows, and 1.2 to 1.8 for one of 55,000. A full window made the next epoch small, that made rows seem ten times dearer, and so the window was full again.
+Epochs of 66,000 and 3,000 rows took turns. After a first build the same held writers for 20 s, and left them 31 s behind their schedule.
+
+`WindowBesideARobbedNodeTest` has such a node, whose work varies by a third either way. These are the shares of the rate in the first 20 s and in the next 100, as means of 20 seeds. A share over 100% is writers catching up.
+
+| Its work in an epoch: fixed, and for a second's rows | 0.3 and 0.15 s | 0.4 and 0.1 | 0.5 and 0.05 | 0 and 0.4, which must be held |
+|---|--:|--:|--:|--:|
+| All of it is the rows' price | 56%, 81% | 34%, 74% | 15%, 64% | 85%, 83% |
+| A small epoch is expected to cost the cube root of its share of a large one | 59%, 108% | 31%, 113% | 14%, 110% | 86%, 85% |
+| The intercept of a line through 16 epochs, less one standard error | 95%, 101% | 87%, 102% | 78%, 104% | 85%, 83% |
+| **Less two (`FixedWork`)** | **89%, 101%** | **80%, 103%** | **69%, 106%** | **85%, 83%** |
+| That, and it fades by 3% an epoch at most | 90%, 102% | 81%, 103% | 69%, 106% | 85%, 83% |
+
+The second row needs an earlier large epoch, so it does nothing for the start. We took two standard errors, as too large a fixed part lets in more than can be replayed. With 0.8 s of it on a node that is saturated too, and another frozen, the worst lag of ten runs was 8.5 s.
+Half of the cheapest recent epoch would need no line, but would find a fixed part in any steady traffic. It was not built.
 
 ## Lines and constants
 | | Before | After |

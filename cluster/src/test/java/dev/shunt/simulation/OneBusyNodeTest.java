@@ -57,7 +57,7 @@ class OneBusyNodeTest {
 
     /** Whether time that a neighbour steals counts as processor time depends on the host. */
     @ParameterizedTest
-    @CsvSource({"800, 0.5", "800, 1", "1100, 0.5", "1100, 1"})
+    @CsvSource({"800, 0.5", "800, 1", "1100, 0.5", "1100, 1", "1400, 1"})
     void writersKeepTheirRateThoughItsEpochsAreLongWhateverTheirRows(int busyMillis, double onAProcessor) {
         charge(rows -> ofMillis(busyMillis).plus(ofNanos(100_000 * rows)), onAProcessor);
         keepWriting(BETWEEN_WRITES, world.now());
@@ -74,6 +74,20 @@ class OneBusyNodeTest {
     @ValueSource(ints = {0, 400, 800, 1_200, 1_600, 2_000, 2_400, 2_800, 3_200, 3_600})
     void writesShowInTimeIfItIsSaturatedAndAnotherFreezes(int laterMillis) {
         charge(rows -> ofNanos(500_000 * rows), 1);
+        keepWriting(ofMillis(25), world.now());
+        world.runFor(ofSeconds(20).plusMillis(laterMillis));
+
+        cluster.pause(workers.getLast());
+        world.runFor(ofSeconds(25));
+
+        assertThat(cluster.audits.writes().longestUnseenOnceAcknowledged()).isLessThan(Rehearsal.FRESHNESS);
+    }
+
+    /** Work that the window has learnt apart from the rows must not make room for more than can be replayed. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 400, 800, 1_200, 1_600, 2_000, 2_400, 2_800, 3_200, 3_600})
+    void andIfMuchOfItsWorkDoesNotDependOnTheRows(int laterMillis) {
+        charge(rows -> ofMillis(800).plus(ofNanos(500_000 * rows)), 1);
         keepWriting(ofMillis(25), world.now());
         world.runFor(ofSeconds(20).plusMillis(laterMillis));
 

@@ -58,7 +58,7 @@ record EpochCost(double seconds, double busySeconds, double workSeconds, boolean
                 measured);
     }
 
-    private static double rest(double whole, double part) {
+    static double rest(double whole, double part) {
         return Math.max(whole - part, whole / 4);
     }
 

@@ -34,6 +34,7 @@ public final class WriteWindow {
     private final long mostEpochRows;
     private final RowPrices prices;
     private final UntriedWrites untried;
+    private final FixedWork fixed = new FixedWork();
     private final Stalls stalls = new Stalls();
     private final RecentRows recent = new RecentRows();
 
@@ -93,10 +94,11 @@ public final class WriteWindow {
         double overrun = overrun();
         UnsavedWork current = UnsavedWork.of(runningRows.total(), overrun * expected);
         UnsavedWork next = UnsavedWork.of(waitingRows.total(), overrun * prices.secondsFor(waitingRows.byTable()));
+        UnsavedWork replay = unsaved.plus(current).plus(next);
         return new WindowFill(
                 inEpochs(current),
                 inEpochs(next),
-                canBeSaved ? unsaved.plus(current).plus(next).secondsToReplay(mostEpochRows) : 0,
+                canBeSaved && replay.rows() > 0 ? fixed.seconds() + replay.secondsToReplay(mostEpochRows) : 0,
                 fullSince.map(now::minus).orElse(Duration.ZERO),
                 recovering);
     }
@@ -302,7 +304,7 @@ public final class WriteWindow {
     private double overrun() {
         double expected = prices.secondsFor(runningRows.byTable()) + (replaying ? sinceCut.secondsApart() : 0);
         double allowed = Math.max(TELLING_SECONDS, expected) * (inflated || !measured ? TIMES_WHEN_COLD : 1);
-        return Math.max(1, (endedWorkSeconds + runningWorkSeconds) / allowed);
+        return Math.max(1, (endedWorkSeconds + runningWorkSeconds - fixed.seconds()) / allowed);
     }
 
     private void takeUpTo(CommitPoint end) {
@@ -318,16 +320,19 @@ public final class WriteWindow {
     /** A replay also computes rows that have left {@code running} long ago, so its work teaches nothing. */
     private void settle(CommitPoint end) {
         if (runningRows.total() > 0) {
-            if (replaying || inflated) {
-                prices.learnIfCheap(runningRows.byTable(), endedWorkSeconds);
-            } else {
-                prices.learn(runningRows.byTable(), endedWorkSeconds);
-            }
             long rows = runningRows.total();
+            if (measured && !replaying && !inflated) {
+                fixed.learn(rows, endedWorkSeconds);
+            }
+            double ofRows = EpochCost.rest(endedWorkSeconds, fixed.seconds());
+            if (replaying || inflated) {
+                prices.learnIfCheap(runningRows.byTable(), ofRows);
+            } else {
+                prices.learn(runningRows.byTable(), ofRows);
+            }
             double priced = prices.secondsFor(runningRows.byTable());
             // A replay pays an epoch's fixed work only once, and is not cold for as long.
-            sinceCut =
-                    sinceCut.plus(UnsavedWork.of(rows, Math.min(endedWorkSeconds, priced + RowPrices.FIXED_SECONDS)));
+            sinceCut = sinceCut.plus(UnsavedWork.of(rows, Math.min(ofRows, priced + RowPrices.FIXED_SECONDS)));
             if (endedWorkSeconds >= TELLING_SECONDS || 4 * rows > fullEpochRows) {
                 fullEpochRows = (long) (rows * WindowFill.EPOCH_SECONDS / Math.max(priced, TELLING_SECONDS));
             }
