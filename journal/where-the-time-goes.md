@@ -142,3 +142,7 @@ The changes take three times the limit for their work, and four and a half times
 2. **The tail is 28 s, and the slower half 16 more.** Only a shard's two followers can help, only after their own pieces, and not with sorts. The coordinator's four shards make four nodes a quarter busier.
 3. **Backfills get under two fifths of the machines while they run.** Sending and receiving replicas takes a fifth or more where much is written, as each row is written twice and each file is sent twice.
 4. **The profile of a backfill is flat** ([lookups 39%, sorts 19%](cheaper-passes.md)), and change 11 alone is 45% of the work.
+
+## A dead node, a frozen coordinator and a lost zone
+With the [fixed part of the work](write-window.md#work-that-does-not-depend-on-the-rows) learnt apart, do writers start at their rate? And do the three faults of the [earlier run](earlier-benchmarks.md#forty-machines-before-b213ac10) now stay within the 10 s, and 1.5 times the time?
+Losing a zone copies a third of 3 billion rows' replicas among 27 machines, which no smaller cluster would show.
