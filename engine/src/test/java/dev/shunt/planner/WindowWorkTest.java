@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.testing.WindowRig;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
@@ -30,6 +31,18 @@ class WindowWorkTest {
             long before = rig.rowsTouched();
             rig.write(List.of(rig.row(id)));
             assertThat(rig.rowsTouched() - before).isBetween(2L, 250L);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 5000", "0, 4000", "500, 4500", "1000, 5000"})
+    void emptyingManyPagesReadsEachAFewTimes(long from, long until) {
+        try (var rig = new WindowRig(EngineRig.inMemory(1, 2, 1), "lag(v) OVER (ORDER BY id)", ROWS)) {
+            long before = rig.rowsTouched();
+            rig.write(LongStream.range(from, until)
+                    .mapToObj(row -> rig.deletion(2 * row))
+                    .toList());
+            assertThat(rig.rowsTouched() - before).isLessThan(25 * (until - from));
         }
     }
 }

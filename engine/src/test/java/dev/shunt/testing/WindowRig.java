@@ -39,6 +39,10 @@ public final class WindowRig implements AutoCloseable {
         return EngineRig.upsert(graph.catalog().tables().get("t"), id, id % 100);
     }
 
+    public RowChange deletion(long id) {
+        return EngineRig.delete(graph.catalog().tables().get("t").store(), id);
+    }
+
     public void write(List<RowChange> changes) {
         engine.write(graph.dataflow(), changes);
     }

@@ -47,7 +47,7 @@ record PartitionSlice(RowOrder order, WeightedBatch rows, long[] before, long[] 
             int storedEnd = storedStarts[partition];
             int addedEnd = addedStarts[partition];
             for (int row = addedStarts[partition - 1]; row <= addedEnd; row++) {
-                int found = row == addedEnd ? ~storedEnd : search(order, stored, next, storedEnd, added, row);
+                int found = row == addedEnd ? ~storedEnd : searchNear(order, stored, next, storedEnd, added, row);
                 for (int until = found < 0 ? ~found : found + 1; next < until; next++, count++) {
                     picked[count] = next;
                     before[count] = stored.weights()[next];
@@ -64,6 +64,13 @@ record PartitionSlice(RowOrder order, WeightedBatch rows, long[] before, long[] 
         }
         return new PartitionSlice(
                 order, shape.concatenate(List.of(stored, added)).select(picked, count), before, after, starts);
+    }
+
+    /** Where a patch retracts many neighbours, each is the first that is left. */
+    private static int searchNear(
+            RowOrder order, WeightedBatch rows, int from, int until, WeightedBatch other, int otherRow) {
+        int side = from == until ? 1 : order.compare(order.parts().size(), rows, from, other, otherRow);
+        return side < 0 ? search(order, rows, from + 1, until, other, otherRow) : side == 0 ? from : ~from;
     }
 
     /** Finds another batch's row among some rows, as {@link Arrays#binarySearch} does. */

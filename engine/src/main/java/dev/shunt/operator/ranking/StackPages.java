@@ -181,19 +181,22 @@ final class StackPages {
     }
 
     /**
-     * Counts a page's rows anew, cuts it if it has grown, and gives its range to a neighbour if it is empty.
+     * Counts a page's rows anew, cuts it if it has grown, and gives its range to a neighbour if it is empty. Those before it must be up to date.
      *
      * @param coarse whether the pieces are to be as large as blocks, as no change has needed them yet
      */
     void revise(RowPage revised, boolean coarse) {
         RowPage page = revised;
-        List<RowPage> pieces = cut(page, coarse);
+        List<RowPage> pieces = cut(page, page.start, coarse);
         while (page.size == 0) {
+            // No retracted row is read again, or emptying many pages would take their number squared.
+            boolean takesTheNext = isFirst(page);
+            byte[] uncounted = page.end;
             page = merged(page);
-            if (page == null) {
+            if (page == null || !takesTheNext) {
                 return;
             }
-            pieces = cut(page, coarse);
+            pieces = cut(page, uncounted, coarse);
         }
         if (pieces.size() > 1) {
             RowPage last = pieces.getLast();
@@ -234,8 +237,8 @@ final class StackPages {
         return earlier;
     }
 
-    /** The first piece is the page itself. Only starts and sizes are set. */
-    private List<RowPage> cut(RowPage page, boolean coarse) {
+    /** The first piece is the page itself. Only starts and sizes are set. It has no rows before {@code start}. */
+    private List<RowPage> cut(RowPage page, byte[] start, boolean coarse) {
         var pieces = new ArrayList<>(List.of(page));
         int most = pass.work().sizes().blockRows();
         page.size = 0;
@@ -245,7 +248,7 @@ final class StackPages {
         RowOrder order = pass.shape().order();
         int ordering = pass.orderingParts();
         BatchCursor all = scan(
-                page.start,
+                start,
                 page.end,
                 coarse ? order.columns(ordering) : pass.readingAllColumns().read());
         for (WeightedBatch batch = SliceScan.nextRows(all); batch.size() > 0; batch = SliceScan.nextRows(all)) {
