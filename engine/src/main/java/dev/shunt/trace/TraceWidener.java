@@ -3,18 +3,20 @@ package dev.shunt.trace;
 import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
-import dev.shunt.batch.KeyHashes;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.Positions;
 import dev.shunt.batch.RowOrder;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.VectorBuilder;
+import dev.shunt.value.vector.Vectors;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.IntUnaryOperator;
 import java.util.stream.IntStream;
 
 /**
@@ -42,11 +44,6 @@ public final class TraceWidener implements BatchCursor {
     private int nextRun;
     private Growing current;
     private BatchCursor rows = () -> null;
-
-    /** Whether a stored row starts as a row of values does. */
-    private interface RowTest {
-        boolean holds(int row, int value);
-    }
 
     /** @param keepsRun otherwise all its columns are written again */
     private record Growing(Run run, boolean keepsRun, RunStore.Output output) {}
@@ -83,6 +80,7 @@ public final class TraceWidener implements BatchCursor {
             extend(batch);
         } else if (found != null && nextRun < growing.size()) {
             current = growing.get(nextRun++);
+            found.beginRun();
             rows = new Trace(narrow.shape(), List.of(current.run))
                     .scan(
                             range,
@@ -159,50 +157,34 @@ public final class TraceWidener implements BatchCursor {
         current.output.add(new WeightedBatch(columns, weights, batch.size()));
     }
 
-    /** The values within one range, by a hash of the deciding columns. It also counts that the two multisets have the same rows. */
+    /** The values within one range. They are in the order of each run, so it walks beside that. It also counts that the two multisets have the same rows. */
     private final class RangeValues {
         private static final int NONE = -1;
 
         private final WeightedBatch batch;
-        private final long[] hashes;
-        private final int[] table;
         private final long[] untaken;
         private long weightWithoutValues;
 
+        /** The first that comes after all rows of the run so far. */
+        private int next;
+
         RangeValues(WeightedBatch batch) {
             this.batch = batch;
-            hashes = hashesOf(batch);
             untaken = Arrays.copyOf(batch.weights(), batch.size());
-            table = new int[4 * Integer.highestOneBit(batch.size() | 1)];
-            Arrays.fill(table, NONE);
-            for (int row = 0; row < batch.size(); row++) {
-                int slot = slotOf(hashes[row]);
-                while (table[slot] != NONE) {
-                    slot = slotOf(slot + 1L);
-                }
-                table[slot] = row;
+            if (batch.size() > 0 && values.shape().order().keyStarts(decidingParts, batch).length <= batch.size()) {
+                throw new IllegalStateException("The columns that are to decide the new ones do not");
             }
         }
 
-        private long[] hashesOf(WeightedBatch some) {
-            return some.size() == 0 ? new long[0] : KeyHashes.of(RowOrder.byKey(decidingWidth), decidingWidth, some);
+        void beginRun() {
+            next = 0;
         }
 
-        private int slotOf(long hash) {
-            return (int) hash & (table.length - 1);
-        }
-
-        /** For each of some stored rows, the row that has its values. */
+        /** For each of the run's next rows, the row that has its values. */
         int[] take(WeightedBatch stored) {
-            RowTest alike = testFor(stored);
-            long[] wanted = hashesOf(stored);
             var matches = new int[stored.size()];
             for (int row = 0; row < matches.length; row++) {
-                int slot = slotOf(wanted[row]);
-                while (table[slot] != NONE && (hashes[table[slot]] != wanted[row] || !alike.holds(row, table[slot]))) {
-                    slot = slotOf(slot + 1L);
-                }
-                matches[row] = table[slot];
+                matches[row] = next < batch.size() && isAlike(stored, row, next) ? next++ : search(stored, row);
                 if (matches[row] == NONE) {
                     weightWithoutValues += stored.weights()[row];
                 } else {
@@ -212,28 +194,28 @@ public final class TraceWidener implements BatchCursor {
             return matches;
         }
 
-        /** Keys are mostly numbers and times, and comparing those part by part would take half of all the time. */
-        private RowTest testFor(WeightedBatch stored) {
-            var left = new long[decidingWidth][];
-            var right = new long[decidingWidth][];
+        private boolean isAlike(WeightedBatch stored, int row, int value) {
             for (int column = 0; column < decidingWidth; column++) {
-                if (batch.size() == 0
-                        || !(stored.columns()[column] instanceof Vector.Longs longs
-                                && longs.nulls() == null
-                                && batch.hasLongs(column, longs.form()))) {
-                    return (row, value) ->
-                            narrow.shape().order().compare(decidingParts, stored, row, batch, value) == 0;
+                if (!Vectors.areAlike(stored.columns()[column], row, batch.columns()[column], value)) {
+                    return false;
                 }
-                left[column] = longs.values();
-                right[column] = ((Vector.Longs) batch.columns()[column]).values();
             }
-            return (row, value) -> {
-                long difference = 0;
-                for (int column = 0; column < left.length; column++) {
-                    difference |= left[column][row] ^ right[column][value];
-                }
-                return difference == 0;
-            };
+            return true;
+        }
+
+        /** In steps that double, as most lie near. The row may start as the one before it did. */
+        private int search(WeightedBatch stored, int row) {
+            IntUnaryOperator side = value -> narrow.shape().order().compare(decidingParts, batch, value, stored, row);
+            int from = Math.max(0, next - 1);
+            int until = from;
+            for (int step = 1; until < batch.size() && side.applyAsInt(until) < 0; step *= 2) {
+                from = until + 1;
+                until = Math.min(batch.size(), until + step);
+            }
+            int first = Positions.first(from, until, value -> side.applyAsInt(value) >= 0);
+            boolean isFound = first < batch.size() && side.applyAsInt(first) == 0;
+            next = isFound ? first + 1 : first;
+            return isFound ? first : NONE;
         }
 
         Vector select(int column, int[] matches) {
