@@ -19,6 +19,9 @@ final class RowSorter {
     /** Fewer rows than this are not worth a dictionary. */
     private static final int LEAST_ROWS_TO_RANK = 16;
 
+    /** Where so many keys can be packed for each row, few rows are expected to tie. */
+    private static final int KEYS_FOR_A_ROW = 64;
+
     private final WeightedBatch rows;
     private final Vector[] valuesOfPart;
     private final List<RowOrder.Part> parts;
@@ -253,7 +256,10 @@ final class RowSorter {
 
     /** For a column whose values repeat. Only its distinct values are encoded. */
     private boolean tryPackRanks(Vector column, RowOrder.Part part) {
+        // The parts that are packed already may tell nearly all rows apart, as the keys of sessions do. The next round
+        // will know.
         if (free < Short.SIZE
+                || 1L << (MOST_PACKED_BITS - free) > (long) KEYS_FOR_A_ROW * ties.rows()
                 || ties.rows() < Math.max(LEAST_ROWS_TO_RANK, order.length / 4)
                 || !Vectors.repeats(column, order.length)) {
             return false;

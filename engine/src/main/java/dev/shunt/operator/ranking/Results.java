@@ -74,7 +74,7 @@ abstract class Results {
                     boolean isNew = step % 2 == 1;
                     // An update's two rows stay in one batch, if a batch can have two.
                     if (count > 0 && count + (isNew ? 1 : 2) > room) {
-                        return batch(rows, updates, weights, count);
+                        return batch(rows, updates, weights, count, false);
                     }
                     long times = count(row, step / 2, isNew);
                     rows[count] = row;
@@ -83,7 +83,7 @@ abstract class Results {
                     count += times == 0 ? 0 : 1;
                 }
             }
-            return count == 0 ? null : batch(rows, updates, weights, count);
+            return count == 0 ? null : batch(rows, updates, weights, count, false);
         }
 
         /** Whether each row up to this one was not there, and now is once, as in most reads. */
@@ -107,7 +107,9 @@ abstract class Results {
             }
             var weights = new long[count];
             Arrays.fill(weights, 1);
-            return count == 0 ? WeightedBatch.EMPTY : batch(rows, new long[count], weights, count);
+            return count == 0
+                    ? WeightedBatch.EMPTY
+                    : batch(rows, new long[count], weights, count, rows[count - 1] == count - 1);
         }
 
         private int room() {
@@ -119,12 +121,12 @@ abstract class Results {
             return (int) Math.min(most, room);
         }
 
-        private WeightedBatch batch(int[] rows, long[] updates, long[] weights, int count) {
+        /** @param areLeading whether they are the slice's first rows, each once, so that its vectors can be given as they are */
+        private WeightedBatch batch(int[] rows, long[] updates, long[] weights, int count, boolean areLeading) {
             var columns = new Vector[pass.width()];
             for (int column = 0; column < pass.resultColumn(); column++) {
-                columns[column] = pass.given().get(column)
-                        ? slice.rows().columns()[column].select(rows, count)
-                        : null;
+                Vector all = pass.given().get(column) ? slice.rows().columns()[column] : null;
+                columns[column] = all == null || areLeading ? all : all.select(rows, count);
             }
             for (int column = pass.resultColumn(); column < columns.length; column++) {
                 columns[column] = pass.given().get(column) ? values(column, rows, updates, weights, count) : null;

@@ -47,6 +47,11 @@ final class ShownRows {
     /** The slice's row at each place. */
     final int[] rows;
 
+    /** For each place, the first of its partition, and the one after its last. Null until a frame counts rows. */
+    private int[] partitionStarts;
+
+    private int[] partitionEnds;
+
     ShownRows(PartitionSlice slice, long[] weights, Store.Ranking store) {
         this.slice = slice;
         this.store = store;
@@ -104,16 +109,39 @@ final class ShownRows {
     }
 
     private int[] byRows(long distance) {
+        if (partitionStarts == null) {
+            findPartitions();
+        }
+        if (Math.abs(distance) >= rows.length) {
+            return distance < 0 ? partitionStarts : partitionEnds;
+        }
+        int[] starts = partitionStarts;
+        int[] ends = partitionEnds;
+        int steps = (int) distance;
         var found = new int[rows.length];
-        int[] starts = slice.starts();
-        for (int partition = 1; partition < starts.length; partition++) {
-            int first = firstPlaces[starts[partition - 1]];
-            int end = firstPlaces[starts[partition]];
-            for (int place = first; place < end; place++) {
-                found[place] = Math.clamp(place + distance, first, end);
-            }
+        for (int place = 0; place < found.length; place++) {
+            found[place] = Math.min(Math.max(place + steps, starts[place]), ends[place]);
         }
         return found;
+    }
+
+    /** Without a loop for each partition, whose end would be mispredicted where they are as short as sessions. */
+    private void findPartitions() {
+        int size = rows.length;
+        var edges = new int[size + 1];
+        for (int start : slice.starts()) {
+            edges[firstPlaces[start]] = -1;
+        }
+        partitionStarts = new int[size];
+        partitionEnds = new int[size];
+        for (int place = 0, start = 0; place < size; place++) {
+            start = Math.max(start, place & edges[place]);
+            partitionStarts[place] = start;
+        }
+        for (int place = size, end = size; place > 0; place--) {
+            end += (place - end) & edges[place];
+            partitionEnds[place - 1] = end;
+        }
     }
 
     private int[] byGroups(long distance, int[] peerStarts) {

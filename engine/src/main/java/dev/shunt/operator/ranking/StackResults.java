@@ -109,6 +109,9 @@ final class StackResults extends Results {
         if (both[column] == null) {
             return Vectors.nulls(count);
         }
+        if (old.size() == 0 && rows[count - 1] == count - 1) {
+            return both[column];
+        }
         var places = new int[count];
         for (int index = 0; index < count; index++) {
             places[index] = weights[index] > 0 ? old.size() + now.places[rows[index]] : old.places[rows[index]];

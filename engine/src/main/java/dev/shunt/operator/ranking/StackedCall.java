@@ -129,31 +129,37 @@ final class StackedCall {
      * @param starts the first row of each of the store's partitions, and then the number of rows
      */
     Inputs over(RowOrder order, WeightedBatch rows, int[] starts) {
-        return over(order, rows, runs(rows, starts));
+        return over(order, rows, runs(order, rows, starts));
     }
 
     Inputs over(RowOrder order, WeightedBatch rows, Runs runs) {
-        return new Inputs(order, rows, runs.keys, runs.starts);
+        return new Inputs(order, rows, runs);
     }
 
     /** A call's own partitions among some rows: where each starts, and what tells it from the others. */
     @SuppressWarnings("ArrayRecordComponent") // They are never compared.
-    record Runs(int[] starts, WeightedBatch keys) {}
+    record Runs(int[] starts, WeightedBatch keys, ShownRows shown) {}
 
-    Runs runs(WeightedBatch rows, int[] starts) {
+    Runs runs(RowOrder order, WeightedBatch rows, int[] starts) {
         var keys = new WeightedBatch(
                 within.stream().map(key -> key.apply(rows)).toArray(Vector[]::new), null, rows.size());
         int[] runs = within.isEmpty()
                 ? starts
                 : union(starts, RowOrder.byKey(within.size()).keyStarts(within.size(), keys));
-        return new Runs(runs, keys);
+        return new Runs(runs, keys, shown(order, rows, runs));
     }
 
     /** @param runs where each of the call's own partitions starts */
     ShownRows.Frames frames(RowOrder order, WeightedBatch rows, int[] runs) {
-        var slice = new PartitionSlice(order, rows, null, null, runs);
-        return ShownRows.eachOnce(slice, store)
-                .frames(frame, hasPeers() ? union(runs, order.keyStarts(peerParts, rows)) : null);
+        return frames(order, rows, runs, shown(order, rows, runs));
+    }
+
+    private ShownRows.Frames frames(RowOrder order, WeightedBatch rows, int[] runs, ShownRows shown) {
+        return shown.frames(frame, hasPeers() ? union(runs, order.keyStarts(peerParts, rows)) : null);
+    }
+
+    private ShownRows shown(RowOrder order, WeightedBatch rows, int[] runs) {
+        return ShownRows.eachOnce(new PartitionSlice(order, rows, null, null, runs), store);
     }
 
     /** Both ascend, and end alike. */
@@ -187,18 +193,20 @@ final class StackedCall {
         private final WeightedBatch rows;
         private final WeightedBatch keys;
         private final int[] runs;
+        private final ShownRows shown;
         private final Vector arguments;
 
-        private Inputs(RowOrder order, WeightedBatch rows, WeightedBatch keys, int[] runs) {
+        private Inputs(RowOrder order, WeightedBatch rows, Runs own) {
             this.order = order;
             this.rows = rows;
-            this.keys = keys;
-            this.runs = runs;
+            keys = own.keys;
+            runs = own.starts;
+            shown = own.shown;
             arguments = argument.apply(rows);
         }
 
         ShownRows.Frames frames() {
-            return StackedCall.this.frames(order, rows, runs);
+            return StackedCall.this.frames(order, rows, runs, shown);
         }
 
         private String keyOf(int row) {

@@ -106,7 +106,7 @@ final class StackedWindows implements PartitionFunction {
         var rows = new WeightedBatch(columns, null, size);
         var runs = new HashMap<List<Expression>, StackedCall.Runs>();
         for (StackedCall call : needed) {
-            StackedCall.Runs own = runs.computeIfAbsent(call.partitioning, _ -> call.runs(rows, starts));
+            StackedCall.Runs own = runs.computeIfAbsent(call.partitioning, _ -> call.runs(slice.order(), rows, starts));
             columns[call.column] = call.over(slice.order(), rows, own).results();
         }
         return new StackResults.Side(places, columns);
