@@ -303,7 +303,7 @@ final class WorkCount {
                 contents.patch(store, inputs, work.migrated.rows());
             }
             if (store instanceof Store.Ranking ranking) {
-                work.migrated = withNeighbours(ranking, work.migrated);
+                work.migrated = withNeighbours(ranking, inputs, work.migrated);
             }
         }
         holder.ifPresent(live -> {
@@ -361,11 +361,12 @@ final class WorkCount {
     }
 
     /** Taking out one payment changes the running total of all that come after it. */
-    private ChangedRows withNeighbours(Store.Ranking ranking, ChangedRows patched) {
-        double rows = Math.max(1, rowsOf(ranking.id()));
-        return ranking.limit().isPresent()
-                ? patched
-                : patched.atLeast(-rows * Math.expm1(-patched.rows() * contents.rowsAffectedByOne(ranking) / rows));
+    private ChangedRows withNeighbours(Store.Ranking ranking, List<StoreInput> inputs, ChangedRows patched) {
+        if (ranking.limit().isPresent()) {
+            return patched;
+        }
+        double rows = Math.max(1, rowsOf(ranking.id()) * TouchedPartitions.share(ranking, inputs, scope, contents));
+        return patched.atLeast(-rows * Math.expm1(-patched.rows() * contents.rowsAffectedByOne(ranking) / rows));
     }
 
     private InputWork workOf(Store.Derived store, StoreInput input, long sharers) {

@@ -8,6 +8,7 @@ import dev.shunt.planner.Precautions;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 
 class ForkChoiceTest {
@@ -95,6 +96,39 @@ class ForkChoiceTest {
             rig.migrate(rig.plan(views.formatted(20)));
 
             assertThat(chosen(rig, views.formatted(15)).transition().forks()).isZero();
+        }
+    }
+
+    /** Each leaves out one row in fifty. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            WHERE member % 50 > 0                                           | true
+            WHERE member NOT IN (SELECT id FROM members WHERE is_staff)     | true
+            JOIN members m ON m.id = member WHERE NOT is_staff              | true
+            WHERE book > 0                                                  | false
+            WHERE book > 0 AND member >= 0                                  | false
+            """)
+    void sessionsArePatchedOnlyIfWholePartitionsGo(String filter, boolean isPatched) {
+        String tables = """
+                CREATE TABLE loans (id BIGINT PRIMARY KEY, member BIGINT NOT NULL, kind BIGINT, book BIGINT);
+                CREATE TABLE members (id BIGINT PRIMARY KEY, is_staff BOOLEAN NOT NULL);
+                """;
+        String views = tables + """
+                CREATE VIEW runs AS SELECT l.*, count(*) FILTER (WHERE kind < 20) OVER (PARTITION BY member ORDER BY l.id) AS run FROM loans l {filter};
+                CREATE VIEW v AS SELECT member, run, min(id) AS first, sum(book) AS books FROM runs GROUP BY 1, 2;
+                CREATE VIEW w AS SELECT member, max(books) FROM v GROUP BY 1;
+                """;
+        try (var rig = new EstimateRig(tables)) {
+            rig.load("loans", ROWS, id -> new Object[] {id, id * 31 % 199, id % 97, id * 7 % 53});
+            rig.load("members", 199, id -> new Object[] {id, id % 50 == 0});
+            rig.migrate(rig.plan(views.replace("{filter}", "")));
+
+            assertThat(chosen(rig, views.replace("{filter}", filter))
+                            .transition()
+                            .stores())
+                    .filteredOn(store ->
+                            store instanceof Store.Groups && store.forkOf().isPresent())
+                    .hasSize(isPatched ? 2 : 0);
         }
     }
 
