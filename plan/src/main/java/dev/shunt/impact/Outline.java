@@ -100,9 +100,11 @@ public final class Outline {
         Trace trace = Trace.of(definition.query(), fields);
         fields.put(view.name(), own);
         var identities = new LinkedHashMap<String, Identity>();
+        var meaning = new ColumnMeaning();
         for (int column = 0; column < own.size(); column++) {
             identities.put(
-                    own.get(column).name(), view.block().columns().get(column).id());
+                    own.get(column).name(),
+                    meaning.of(view.block().columns().get(column), view.block().rows()));
         }
         List<Lineage.Column> columns = IntStream.range(0, own.size())
                 .mapToObj(column -> new Lineage.Column(

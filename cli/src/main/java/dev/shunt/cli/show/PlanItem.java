@@ -51,11 +51,16 @@ record PlanItem(TableChange change, Impact.Effect effect, Optional<Estimate.Tabl
 
     Optional<String> cost() {
         return estimate.map(table -> Words.format(
-                "%s, %s rows read, %s written, up to %s of disk",
-                Words.duration(table.seconds()),
-                Words.amount(table.rowsRead()),
-                Words.amount(table.rowsWritten()),
-                Units.size(table.diskBytes())));
+                "%s, %s, up to %s of disk",
+                Words.duration(table.seconds()), rowsOf(table), Units.size(table.diskBytes())));
+    }
+
+    /** A scan that several views share counts for the first of them, and a view below a patch takes only its changes. */
+    private static String rowsOf(Estimate.Table table) {
+        String written = Words.amount(table.rowsWritten());
+        return table.rowsRead() == 0 && table.rowsWritten() > 0
+                ? "no scan of its own, " + written + " rows written"
+                : Words.amount(table.rowsRead()) + " rows read, " + written + " written";
     }
 
     String briefCost() {

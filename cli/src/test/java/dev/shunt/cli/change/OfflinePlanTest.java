@@ -60,6 +60,24 @@ class OfflinePlanTest {
     }
 
     @Test
+    void aWindowCallThatGoesLeavesTheOtherColumnsAsTheyWere() {
+        String graph = """
+                CREATE TABLE t (id INT PRIMARY KEY, g INT, v INT);
+                CREATE MATERIALIZED VIEW steps AS
+                SELECT id, lead(v) OVER w AS later, v + lag(v) OVER w AS pair, row_number() OVER w AS step, max(v) OVER w AS top
+                FROM t WINDOW w AS (PARTITION BY g ORDER BY id);
+                """;
+        String edited = graph.replace("lead(v) OVER w AS later,", "").replace("max(v)", "min(v)");
+
+        Impact.Effect effect =
+                plan(files(graph), files(edited)).impact().orElseThrow().on("steps");
+
+        assertThat(effect.otherRows()).isFalse();
+        assertThat(effect.columns().dropped()).containsExactly("later");
+        assertThat(effect.columns().changed()).containsExactly("top");
+    }
+
+    @Test
     void showingAPlanLooksAtEachTableOnlyAFewTimes() {
         int tables = 300;
         Explanation plan = plan(IntStream.range(0, tables)
