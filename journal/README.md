@@ -155,6 +155,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Everyday functions are formulas over a few new ones](everyday-sql.md)
 - [Groups before lookups](groups-before-lookups.md)
 - [Row numbers, reversed windows and keys of sessions on a stack](more-on-a-stack.md)
+- [What a graph of events that we had not seen paid for](an-unseen-graph-of-events.md)
 - [Joins on a range, and to the latest row](range-joins.md)
 - [A key for UNION ALL](union-keys.md)
 

@@ -60,7 +60,17 @@ class RowCountsTest {
     private final Planner planner = new Planner();
 
     @ParameterizedTest
-    @ValueSource(strings = {"bramble", "larkspur", "mobile-usage", "nexmark", "parcels", "rivers", "subscriptions"})
+    @ValueSource(
+            strings = {
+                "bramble",
+                "larkspur",
+                "mobile-usage",
+                "nexmark",
+                "parcels",
+                "rivers",
+                "storefront",
+                "subscriptions"
+            })
     void eachChangeCostsWhatWasReviewed(String example) throws IOException {
         Path folder = Path.of("examples", example);
         Workload definitions = Workload.read(folder, 0, 1);

@@ -31,6 +31,16 @@ public sealed interface Term extends Identity.Bearer {
             return !whole ? 0 : instance.atom() instanceof Atom.Table ? 2 : 1;
         }
 
+        /** Whether it is a window's result or a rank, perhaps passed on by other windows. */
+        public boolean isComputedByARanking() {
+            return attribute instanceof Attribute.WindowResult
+                    || attribute instanceof Attribute.Rank
+                    || (instance.atom() instanceof Atom.Ranked
+                            && attribute instanceof Attribute.Passed passed
+                            && passed.term() instanceof Leaf inner
+                            && inner.isComputedByARanking());
+        }
+
         Leaf movedTo(Instance other) {
             return new Leaf(other, attribute, type, neverNull, scale, other.id().and(attribute.id()));
         }

@@ -183,6 +183,11 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
                 : Optional.empty();
     }
 
+    /** Whether a term over this window's input is known to have one value for all rows of a partition. */
+    public boolean isSameInEachPartition(Term value) {
+        return isSameThroughout(flatInput(value), within);
+    }
+
     /** Whether it is the first or the last value of a partition which {@code keys} decide, and so tells no more rows apart. */
     private boolean isSameThroughout(Term value, List<Term> keys) {
         return recordOpenedBy(value)

@@ -452,9 +452,7 @@ public final class Blueprint implements LayoutContext {
     public GroupKey keyOf(Atom.Group group) {
         return groupKeys.computeIfAbsent(
                 group.id(),
-                _ -> precedent
-                        .keyOf(group)
-                        .orElseGet(() -> GroupKey.choose(liveOrders().arranged(group))));
+                _ -> precedent.keyOf(group).orElseGet(() -> liveOrders().arranged(group)));
     }
 
     RowDesign addIndex(IndexRequest request, List<Tap> inputs) {

@@ -1,6 +1,8 @@
 package dev.shunt.planner.layout;
 
 import dev.shunt.expression.Function;
+import dev.shunt.planner.form.Atom;
+import dev.shunt.planner.form.Instance;
 import dev.shunt.planner.form.Periods;
 import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
@@ -8,7 +10,9 @@ import dev.shunt.planner.form.Terms;
 import dev.shunt.value.Type;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.OptionalInt;
+import java.util.stream.Stream;
 
 /** The order of a group's keys, and how many of them choose the shard. */
 public record GroupKey(List<Term> terms, int partitionWidth) {
@@ -27,9 +31,52 @@ public record GroupKey(List<Term> terms, int partitionWidth) {
         return new GroupKey(keys.stream().sorted(USUAL_ORDER).toList(), things == 0 ? keys.size() : things);
     }
 
-    /** Whether {@link #choose} gives this order however the keys are listed. */
-    public boolean hasOnlyOneOrder() {
-        return choose(terms.reversed()).terms.equals(terms);
+    /**
+     * Groups by a window's partition and by one of its results, as sessions are, lie on the shard of that partition. Their rows then cross no
+     * network, and a join to the sessions' owner, or to a sum of them by owner, needs no copies. The window has that skew already.
+     */
+    static Optional<GroupKey> ofSessions(Atom.Group group) {
+        return Terms.leaves(group.keys()).stream()
+                .flatMap(leaf -> ownersOf(leaf).stream())
+                .map(owners -> owners.stream()
+                        .map(owner -> asKeyOf(group, owner))
+                        .distinct()
+                        .toList())
+                .filter(owners -> !owners.isEmpty() && group.keys().containsAll(owners))
+                .findFirst()
+                .map(owners -> new GroupKey(
+                        Stream.concat(owners.stream(), choose(group.keys()).terms.stream())
+                                .distinct()
+                                .toList(),
+                        owners.size()));
+    }
+
+    /** For a window's result or a rank, the partition of the lowest window beneath it that it keeps, as terms beside the leaf. */
+    private static Optional<List<Term>> ownersOf(Term.Leaf leaf) {
+        if (!(leaf.instance().atom() instanceof Atom.Ranked ranked) || !leaf.isComputedByARanking()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                spreadOf(ranked).stream().map(leaf.instance()::passedOn).toList());
+    }
+
+    private static List<Term> spreadOf(Atom.Ranked ranked) {
+        return ranked.rankedInput()
+                .map(lower -> spreadOf(lower).stream()
+                        .map(Instance.of(lower)::passedOn)
+                        .toList())
+                .filter(ranked.partition()::containsAll)
+                .orElse(ranked.partition());
+    }
+
+    /** A join may have given the key the name of an equal column. */
+    private static Term asKeyOf(Atom.Group group, Term owner) {
+        return owner instanceof Term.Leaf leaf
+                ? group.input().classOf(leaf).stream()
+                        .filter(group.keys()::contains)
+                        .findFirst()
+                        .orElse(leaf)
+                : owner;
     }
 
     /** The type of the key's column. Its scale shows that rounding to it loses nothing. */

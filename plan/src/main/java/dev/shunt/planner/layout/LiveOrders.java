@@ -80,35 +80,46 @@ final class LiveOrders {
                         .or(() -> asStoredElsewhere(wanted)));
     }
 
-    /** The same for the keys of groups. */
-    List<Term> arranged(Atom.Group group) {
+    /** The same for the keys of groups. Sessions that are spread by their whole key stay so, as they could not be patched otherwise. */
+    GroupKey arranged(Atom.Group group) {
+        record Paired(Arrangement keys, int partitionWidth) {}
+        Optional<GroupKey> ofSessions = GroupKey.ofSessions(group);
+        GroupKey usual = ofSessions.orElseGet(() -> GroupKey.choose(group.keys()));
         if (group.keys().size() < 2 || live.groups().isEmpty()) {
-            return group.keys();
+            return usual;
         }
-        // Their keys are mostly as written, which says more than outlines do: those change places in a join of a view
-        // with itself.
-        List<Term> usual = GroupKey.choose(group.keys()).terms();
-        List<LiveSide.Key> key = keyOf(usual);
+        List<LiveSide.Key> key = keyOf(usual.terms());
         Sources grouped = beneath(group);
-        return inPlaces(
-                usual,
-                live.groups().stream()
-                        .filter(store -> store.key().size() == key.size()
-                                && store.sources().similarity(grouped) >= LEAST_SIMILARITY)
-                        .flatMap(store -> Stream.of(Pairing.of(key.size(), key.size(), (part, place) -> {
-                                    LiveSide.Key stored = store.key().get(place);
-                                    double values =
-                                            precedent.similarity(key.get(part).values(), stored.values());
-                                    return values == 0 || key.get(part).family() != stored.family()
-                                            ? -1
-                                            : values + (part.equals(place) ? WORTH_OF_THE_WRITTEN_PLACE : 0);
-                                }))
-                                .filter(Pairing::isComplete)
-                                .map(keys -> new Arrangement(
-                                        keys.places(),
-                                        keys.similarity() + store.sources().similarity(grouped),
-                                        false)))
-                        .min(Comparator.comparingDouble(each -> -each.similarity)));
+        return live.groups().stream()
+                .flatMap(store ->
+                        arrangement(key, grouped, store.keys())
+                                .map(keys -> new Paired(keys, store.partitionWidth()))
+                                .stream())
+                .min(Comparator.comparingDouble(each -> -each.keys.similarity))
+                .map(nearest -> {
+                    List<Term> terms = inPlaces(usual.terms(), Optional.of(nearest.keys));
+                    return ofSessions.isPresent() && nearest.partitionWidth == usual.partitionWidth()
+                            ? new GroupKey(terms, nearest.partitionWidth)
+                            : GroupKey.choose(terms);
+                })
+                .orElse(usual);
+    }
+
+    /** Keys are mostly as written, which says more than outlines do: those change places in a join of a view with itself. */
+    private Optional<Arrangement> arrangement(List<LiveSide.Key> key, Sources grouped, LiveSide groups) {
+        if (groups.key().size() != key.size() || groups.sources().similarity(grouped) < LEAST_SIMILARITY) {
+            return Optional.empty();
+        }
+        Pairing keys = Pairing.of(key.size(), key.size(), (part, place) -> {
+            LiveSide.Key stored = groups.key().get(place);
+            double values = precedent.similarity(key.get(part).values(), stored.values());
+            return values == 0 || key.get(part).family() != stored.family()
+                    ? -1
+                    : values + (part.equals(place) ? WORTH_OF_THE_WRITTEN_PLACE : 0);
+        });
+        return Optional.of(new Arrangement(
+                        keys.places(), keys.similarity() + groups.sources().similarity(grouped), false))
+                .filter(_ -> keys.isComplete());
     }
 
     /** The same for the key of a join. */

@@ -14,8 +14,10 @@ public record LiveSide(Likeness rows, Sources sources, List<Key> key) {
 
     public record Join(LiveSide left, LiveSide right) {}
 
+    public record Groups(LiveSide keys, int partitionWidth) {}
+
     /** A view's joins, indexes and groups. Those behind other views' groups and rankings are left out. */
-    public record Layout(List<Join> joins, List<LiveSide> indexes, List<LiveSide> groups) {
+    public record Layout(List<Join> joins, List<LiveSide> indexes, List<Groups> groups) {
         public static final Layout NONE = new Layout(List.of(), List.of(), List.of());
     }
 }

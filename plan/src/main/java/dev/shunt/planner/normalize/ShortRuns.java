@@ -15,7 +15,6 @@ import dev.shunt.planner.form.Term;
 import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.WindowLayer;
-import dev.shunt.value.Lists;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -23,6 +22,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Groups that are runs of a window's rows, as sessions are. Their extremes and distinct counts would store a value for nearly every row. So
@@ -33,6 +33,8 @@ import java.util.Optional;
  * count(DISTINCT x)  count(x) FILTER (WHERE NOT long AND NOT repeats) + count(DISTINCT CASE WHEN long THEN x END)
  * </pre>
  *
+ * <p>The commonest extremes need no such frame, as {@link DecidingRow one row} of the run has them.
+ *
  * <p>Safety: the layer is partitioned by the group's keys, so all rows of a group agree on whether it is long, and in a short one these frames
  * hold all of it. An extreme is also right if a group has several runs. Every frame is bounded, so a write reads no more for a longer run.
  */
@@ -42,7 +44,7 @@ final class ShortRuns {
 
     private static final Atom.Ranked.Call NEIGHBOURS =
             call(WindowCall.Kind.SUM, Terms.ONE, -MOST_ROWS, MOST_ROWS, Type.BIGINT);
-    private static final Atom.Ranked.Call PREVIOUS = call(WindowCall.Kind.SUM, Terms.ONE, -1, -1, Type.BIGINT);
+    private static final Atom.Ranked.Call PREVIOUS = neighbour(Terms.ONE, -1);
 
     private final Atom.Ranked layer;
     private final Instance rows;
@@ -50,8 +52,13 @@ final class ShortRuns {
     private final List<Aggregation.Call> calls;
     private final boolean runsAreGroups;
 
-    private ShortRuns(Atom.Ranked layer, List<Term> keys, List<Aggregation.Call> calls, boolean runsAreGroups) {
+    /** The layer without the calls of any aggregate. */
+    private final WindowLayer bare;
+
+    private ShortRuns(
+            Atom.Ranked layer, WindowLayer bare, List<Term> keys, List<Aggregation.Call> calls, boolean runsAreGroups) {
         this.runsAreGroups = runsAreGroups;
+        this.bare = bare;
         this.layer = layer;
         this.keys = keys;
         this.calls = calls;
@@ -80,36 +87,38 @@ final class ShortRuns {
             List<Aggregation.Call> calls,
             WindowLayer.Live live) {
         boolean areGroups = partition.equals(keys);
-        var needed = new LinkedHashMap<Identity, Atom.Ranked.Call>();
-        calls.stream()
-                .flatMap(call -> overRun(call, areGroups).stream())
-                .forEach(call -> needed.putIfAbsent(call.id(), call));
-        if (needed.isEmpty()) {
+        if (calls.stream().allMatch(call -> overRun(call, areGroups).isEmpty())) {
             return Optional.empty();
         }
-        Atom.Ranked layer = below.toppedBy(
-                partition, Lists.concatenate(List.of(NEIGHBOURS, PREVIOUS), List.copyOf(needed.values())));
-        return WindowLayer.of(layer, live)
-                .filter(stacked -> !stacked.within().isEmpty())
-                .map(_ -> new ShortRuns(layer, keys, calls, areGroups));
+        List<Atom.Ranked.Call> common = List.of(NEIGHBOURS, PREVIOUS);
+        return stacked(below.toppedBy(partition, common), live).flatMap(bare -> {
+            var needed = new LinkedHashMap<Identity, Atom.Ranked.Call>();
+            Stream.concat(common.stream(), calls.stream().flatMap(call -> neededBy(call, bare, areGroups).stream()))
+                    .forEach(call -> needed.putIfAbsent(call.id(), call));
+            Atom.Ranked layer = below.toppedBy(partition, List.copyOf(needed.values()));
+            return stacked(layer, live).map(_ -> new ShortRuns(layer, bare, keys, calls, areGroups));
+        });
+    }
+
+    private static Optional<WindowLayer> stacked(Atom.Ranked layer, WindowLayer.Live live) {
+        return WindowLayer.of(layer, live).filter(found -> !found.within().isEmpty());
+    }
+
+    private static Optional<Atom.Ranked.Call> neededBy(Aggregation.Call call, WindowLayer bare, boolean runsAreGroups) {
+        return overRun(call, runsAreGroups)
+                .flatMap(whole ->
+                        DecidingRow.of(call, bare).map(DecidingRow::rival).orElse(Optional.of(whole)));
     }
 
     /** What a key such as {@code md5(user_id || '-' || session_no)} is made of. Several runs may then be one group. */
     private static Optional<List<Term>> runsBehind(List<Term> keys, Atom.Ranked lower) {
         var parts = new LinkedHashSet<Term>();
         lower.partition().forEach(key -> parts.add(Instance.of(lower).passedOn(key)));
-        Terms.leaves(keys).stream().filter(ShortRuns::isResult).forEach(parts::add);
+        Terms.leaves(keys).stream().filter(Term.Leaf::isComputedByARanking).forEach(parts::add);
         return parts.stream().allMatch(TermLogic::equalMeansSame)
                         && keys.stream().allMatch(Dependencies.of(Rows.of(lower), List.copyOf(parts))::determines)
                 ? Optional.of(List.copyOf(parts))
                 : Optional.empty();
-    }
-
-    private static boolean isResult(Term.Leaf leaf) {
-        return leaf.attribute() instanceof Attribute.WindowResult
-                || (leaf.attribute() instanceof Attribute.Passed passed
-                        && passed.term() instanceof Term.Leaf inner
-                        && isResult(inner));
     }
 
     /** What the layer computes for an aggregate, if it gains by that. A window's result has no known scale, which the sums of a NUMERIC need. */
@@ -131,6 +140,11 @@ final class ShortRuns {
                                 : null;
                     case SUM, AVG, BOOL_AND, BOOL_OR -> null;
                 });
+    }
+
+    /** It is NULL if the run has no row at that distance, or if {@code count} is NULL there. */
+    static Atom.Ranked.Call neighbour(Term count, long distance) {
+        return call(WindowCall.Kind.SUM, count, distance, distance, Type.BIGINT);
     }
 
     private static Atom.Ranked.Call call(WindowCall.Kind kind, Term argument, long from, long to, Type type) {
@@ -168,9 +182,12 @@ final class ShortRuns {
     /** One aggregate over the layer's rows, or two counts that add up. */
     private List<Aggregation.Call> partsOf(Aggregation.Call call) {
         Term value = rows.passedOn(call.argument());
-        Optional<Term> ofRun = overRun(call, runsAreGroups).map(this::result);
+        Optional<Term> ofRun = neededBy(call, bare, runsAreGroups).map(this::result);
         if (ofRun.isEmpty()) {
             return List.of(call.over(value));
+        }
+        if (DecidingRow.of(call, bare).isPresent()) {
+            return List.of(call.over(Terms.when(Terms.test(Function.IS_NULL, ofRun.get()), value)));
         }
         Term isLong = Terms.test(Function.LESS, Terms.literal(MOST_ROWS, Type.BIGINT), result(NEIGHBOURS));
         if (call.kind() != AggregateCall.Kind.COUNT) {

@@ -39,7 +39,7 @@ final class LayoutFinder {
     LiveSide.Layout behind(List<Edge> readers, List<StoreId> own) {
         var joins = new LinkedHashSet<LiveSide.Join>();
         var indexes = new ArrayList<LiveSide>();
-        var groups = new ArrayList<LiveSide>();
+        var groups = new ArrayList<LiveSide.Groups>();
         var seenInputs = new HashSet<Input>();
         var seen = new HashSet<StoreId>();
         var open = new ArrayDeque<Input>();
@@ -55,12 +55,10 @@ final class LayoutFinder {
                 Store store = circuit.store(id);
                 if (isPassedThrough(store) && seen.add(id)) {
                     Part.of(store).forEach(part -> circuit.edgesInto(part).forEach(edge -> open.add(edge.input())));
-                    if (store instanceof Store.Groups || store instanceof Store.Index) {
-                        (store instanceof Store.Groups ? groups : indexes)
-                                .add(keyed(
-                                        store,
-                                        beneath(store),
-                                        store.keyColumns().size()));
+                    if (store instanceof Store.Groups) {
+                        groups.add(new LiveSide.Groups(ownKey(store), store.partitionWidth()));
+                    } else if (store instanceof Store.Index) {
+                        indexes.add(ownKey(store));
                     }
                 }
             }
@@ -72,6 +70,10 @@ final class LayoutFinder {
         return store instanceof Store.Index
                 || (store instanceof Store.Derived
                         && labels.get(store.id()).view().equals(view));
+    }
+
+    private LiveSide ownKey(Store store) {
+        return keyed(store, beneath(store), store.keyColumns().size());
     }
 
     private LiveSide sideOf(StoreId store, int keyWidth) {
