@@ -43,6 +43,20 @@ come from its issue tracker, and are untested.
   In the stream the wrong row would have landed first. The source now stops at the schema. We had guessed that this fork had Confluent's switch, as it has the field for it.
 - A key's bytes hold its schema's id. When a sink's key goes from `int` to `bigint`, the old key's tombstone and the new row decode to the same number. A copy sends tombstones last, which would have deleted every row at a consumer. Keys of another schema now go first.
 
+## By hand, on three nodes
+
+| Trial | Result |
+|---|---|
+| 500,000 upserts and tombstones of two schemas at 6,000 a second, a quarter of them on 50 keys, through a view and a sink in Debezium's envelope into a second source. The coordinator was killed three times, once with the registry frozen | Both tables had the producer's count and sum, and the second equalled the view |
+| The same records as Avro and as JSON without schemas, in six sources at once, on a crowded machine | The source's thread took 7.96, 8.08 and 7.96 s of processor time for Avro, and 7.90, 7.89 and 7.79 s for JSON. The tables were equal |
+| An `apply` at each step of a rolling upgrade from 0.5 | Refused until the upgrade had finished. A coordinator of 0.5 says only that it does not know `avro` |
+
+Two things were mended after that. While the registry was frozen, the source said `streaming` for ten seconds of every eleven, so a run now asks the registry first.
+And ten bytes that claimed a billion items cost over a second each, as the tree was made up to the limit. A block's count is now judged before its items.
+
 ## What is missing
 
-Protobuf and JSON Schema; ids in headers; OAuth and client certificates for the registry; subjects that are not named after their topics, for `import` and sinks.
+Ids in headers; OAuth and client certificates for the registry; subjects that are not named after their topics, for `import` and sinks.
+
+Protobuf was not begun. It would be a third kind of `Documents`, and could share `RegistryApi`. A registry gives its schemas as `.proto` text, which `protobuf-java` does not parse,
+and proto3 sends a zero and an absent field alike, so Debezium's NULLs need their own demands on the converter.

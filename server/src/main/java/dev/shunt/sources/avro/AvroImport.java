@@ -159,6 +159,9 @@ public final class AvroImport {
         String text;
         if (ColumnTypes.scalarOf(schema).isPresent()) {
             text = value.asText();
+            if (!value.isTextual() && text.matches("true|false|-?[\\d.]+")) {
+                return text;
+            }
         } else if (ColumnTypes.of(schema).equals(ColumnTypes.DOCUMENT)) {
             text = value.toString();
         } else {

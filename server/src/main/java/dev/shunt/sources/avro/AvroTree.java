@@ -94,6 +94,7 @@ final class AvroTree {
     }
 
     private JsonNode record(Schema schema, int depth) throws IOException {
+        count(0);
         ObjectNode record = JSON.objectNode();
         for (Schema.Field field : schema.getFields()) {
             count(field.name().length());
@@ -111,6 +112,7 @@ final class AvroTree {
     }
 
     private JsonNode map(Schema values, int depth) throws IOException {
+        count(0);
         ObjectNode map = JSON.objectNode();
         for (long left = nextBlock(); left > 0; left = left == 1 ? nextBlock() : left - 1) {
             count(0);
@@ -119,14 +121,15 @@ final class AvroTree {
         return map;
     }
 
-    /** A negative count is followed by the block's size. */
+    /** A negative count is followed by the block's size. One that cannot fit is refused before any of its items is made. */
     private long nextBlock() throws IOException {
         long count = in.avro().readLong();
-        if (count >= 0) {
-            return count;
+        if (count > partsLeft || count < -partsLeft) {
+            throw new TooLarge();
+        } else if (count < 0) {
+            var _ = in.avro().readLong();
         }
-        var _ = in.avro().readLong();
-        return -Math.max(count, -Long.MAX_VALUE);
+        return Math.abs(count);
     }
 
     private <T> T oneOf(List<T> choices) throws IOException {

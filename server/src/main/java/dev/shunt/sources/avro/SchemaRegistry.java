@@ -30,6 +30,14 @@ public final class SchemaRegistry {
         api = new RegistryApi(spec);
     }
 
+    /** Any schema will do to ask for, also one that it lacks or that the user may not see. */
+    public void requireServing() {
+        Answer answer = api.get("/schemas/ids/1");
+        if (!answer.isSuccess() && answer.status() != 403 && !answer.hasError(NO_SCHEMA)) {
+            throw api.unexpected(answer);
+        }
+    }
+
     /**
      * A registry that was restored, lags or is the wrong one lacks the schemas of good records too. So that is not held against a record
      * unless the declaration says so.

@@ -2,6 +2,7 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.sources.avro.SchemaRegistry;
 import dev.shunt.sources.compare.BytesAs;
 import dev.shunt.sources.compare.OriginTables;
 import dev.shunt.sources.sink.FillPace;
@@ -44,6 +45,8 @@ public final class KafkaReader {
     /** Ends only by throwing. */
     public static void run(SourceSpec.Kafka spec, Sink sink, FillPace pace) {
         try {
+            // Or it would say that it streams, for as long as each run waits for its first schema.
+            spec.schemaRegistry().map(SchemaRegistry::new).ifPresent(SchemaRegistry::requireServing);
             follow(spec, sink, pace, true);
             sink.abandonFills();
             follow(spec, sink, pace, false);

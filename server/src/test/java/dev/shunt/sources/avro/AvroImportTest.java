@@ -23,14 +23,15 @@ class AvroImportTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
             'name':'order','type':['null','long'],'default':null                | "order" bigint
-            'name':'unitPrice','type':'double','default':1.5                    | "unitPrice" double precision NOT NULL DEFAULT '1.5'
+            'name':'unitPrice','type':'double','default':1.5                    | "unitPrice" double precision NOT NULL DEFAULT 1.5
             'name':'v','type':['string','null'],'default':'it\\\\u0027s'        | v text DEFAULT 'it''s'
             'name':'v','type':{'type':'int','logicalType':'date'},'default':1   | v date NOT NULL DEFAULT '1970-01-02'
             'name':'v','type':{'type':'array','items':'string'},'default':['a b'] | v text[] NOT NULL DEFAULT '{"a b"}'
             'name':'v','type':{'type':'map','values':'int'},'default':{'a':1}   | v jsonb NOT NULL DEFAULT '{"a":1}'
+            'name':'v','type':'long','default':-9223372036854775808             | v bigint NOT NULL DEFAULT -9223372036854775808
             'name':'v','type':['null','int','string']                           | v jsonb
             'name':'v','type':'int','default':'none'                            | v integer NOT NULL
-            'name':'v','type':{'type':'bytes','logicalType':'decimal','precision':9,'scale':2},'default':'d' | v numeric(9,2) NOT NULL DEFAULT '1.00'
+            'name':'v','type':{'type':'bytes','logicalType':'decimal','precision':9,'scale':2},'default':'d' | v numeric(9,2) NOT NULL DEFAULT 1.00
             'name':'v','type':{'type':'bytes','logicalType':'decimal','precision':9999} | v numeric NOT NULL
             """)
     void aFieldBecomesAColumn(String field, String column) {

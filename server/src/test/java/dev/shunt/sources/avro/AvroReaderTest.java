@@ -44,7 +44,7 @@ class AvroReaderTest {
             'string'                                      | feffffff0f   | ends too soon
             'bytes'                                       | 01           | ends too soon
             {'type':'fixed','name':'F','size':2000000000} | 00           | ends too soon
-            {'type':'array','items':'int'}                | feffffff0f00 | ends too soon
+            {'type':'array','items':'int'}                | 7e00         | ends too soon
             'string'                                      | 02ff         | not UTF-8
             'int'                                         | 0000         | left over
             'int'                                         | ffffffffffff | does not fit
@@ -166,7 +166,19 @@ class AvroReaderTest {
     }
 
     @Test
-    void norDoesAnEndlessAnswerOrALostPassword() {
+    void aRunBeginsOnlyIfTheRegistryAnswers() {
+        var asked = new SchemaRegistry(registry.spec(Map.of()));
+        asked.requireServing();
+        registry.answer("/schemas/ids/1", 403, "");
+        asked.requireServing();
+        for (int status : List.of(401, 404, 503)) {
+            registry.answer("/schemas/ids/1", status, "");
+            assertThatThrownBy(asked::requireServing).isInstanceOf(Halt.class);
+        }
+    }
+
+    @Test
+    void anEndlessAnswerOrALostPasswordIsRetried() {
         byte[] record = registry.frame("'int'", "02");
         assertHalts(
                 new AvroReader(registry.spec(Map.of("user", "u", "password_env", "SHUNT_NO_SUCH_VARIABLE"))),
