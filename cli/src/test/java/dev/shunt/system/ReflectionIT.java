@@ -130,6 +130,7 @@ class ReflectionIT {
             cluster.apply(GRAPH.replace("Takings", "Sums") + "COMMENT ON COLUMN public.sales.shop IS NULL");
 
             assertThat(Postgres.query(shunt, comments).toString()).isEqualTo("[[Sums by shop, null]]");
+            assertThat(cluster.shunt("revert", "--yes").err()).contains("changed only comments");
         } finally {
             cluster.apply(GRAPH);
         }

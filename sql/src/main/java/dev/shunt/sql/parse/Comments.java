@@ -17,6 +17,8 @@ import java.util.stream.Stream;
 public record Comments(Map<Subject, String> texts) {
     private static final Pattern HINT = Pattern.compile("\\bcomment\\b", Pattern.CASE_INSENSITIVE);
 
+    private static final String PREFIX = "comment on ";
+
     public sealed interface Subject {}
 
     public record OfSchema(String schema) implements Subject {}
@@ -44,13 +46,18 @@ public record Comments(Map<Subject, String> texts) {
         return Stream.concat(texts.keySet().stream(), other.texts.keySet().stream())
                 .filter(subject -> !on(subject).equals(other.on(subject)))
                 .map(subject -> switch (subject) {
-                    case OfSchema(String schema) -> "comment on schema " + schema;
-                    case OfRelation(String relation) -> "comment on " + relation;
-                    case OfColumn(String relation, String column) -> "comment on column " + relation + "." + column;
+                    case OfSchema(String schema) -> PREFIX + "schema " + schema;
+                    case OfRelation(String relation) -> PREFIX + relation;
+                    case OfColumn(String relation, String column) -> PREFIX + "column " + relation + "." + column;
                 })
                 .distinct()
                 .sorted()
                 .toList();
+    }
+
+    /** Whether a line of a plan has such a name. */
+    public static boolean isSubject(String name) {
+        return name.startsWith(PREFIX);
     }
 
     private static void read(String text, Map<Subject, String> texts) {
