@@ -185,6 +185,7 @@ final class DataStatements {
             if (!(execution.statement() instanceof BoundStatement.Query query)) {
                 throw new SqlException(SqlState.FEATURE_NOT_SUPPORTED, "only a SELECT can be used here");
             }
+            NewFunctions.refuse(query.rows(), snapshot.catalog(), database.featureLevel());
             Snapshot tables = admit(namesIn(query.rows()), snapshot);
             read = statement.systemQuery().isPresent()
                     ? new SystemSnapshot(
@@ -382,6 +383,7 @@ final class DataStatements {
 
     private Affected modify(Execution execution, Snapshot snapshot) {
         BoundStatement bound = execution.statement();
+        NewFunctions.refuse(bound.rows(), snapshot.catalog(), database.featureLevel());
         return new ReadingWrites(
                         transaction,
                         runner,

@@ -46,6 +46,11 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     private static final Set<String> FOR_OUTAGES = Set.of(RecoveryApi.DIAGNOSE.name(), RecoveryApi.VOUCH.name());
 
     @Override
+    public int featureLevel() {
+        return database.featureLevel();
+    }
+
+    @Override
     public Catalog recentCatalog() {
         login.require(Role.NONE, "reading");
         return database.recentCatalog();

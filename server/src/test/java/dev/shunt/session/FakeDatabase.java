@@ -34,6 +34,7 @@ import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.security.Requester;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.topology.Format;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
@@ -75,6 +76,7 @@ public final class FakeDatabase implements Database {
 
     private record LargeLoad(String table, CommitPoint from, Map<Key, Row> before, boolean hasTwins) {}
 
+    private volatile int featureLevel = Format.featureLevel();
     private final Map<String, SourceOffset> sourceOffsets = new HashMap<>();
     private final AtomicInteger openSnapshots = new AtomicInteger();
     private final AtomicInteger openLoads = new AtomicInteger();
@@ -239,6 +241,15 @@ public final class FakeDatabase implements Database {
 
     public long rowsScanned() {
         return rowsScanned.get();
+    }
+
+    public void setFeatureLevel(int level) {
+        featureLevel = level;
+    }
+
+    @Override
+    public int featureLevel() {
+        return featureLevel;
     }
 
     @Override
