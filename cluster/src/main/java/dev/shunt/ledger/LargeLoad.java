@@ -113,6 +113,11 @@ final class LargeLoad {
         return queuedRows;
     }
 
+    /** The most that can be {@linkplain #release released} without its last row. */
+    long rowsBeforeItsLast() {
+        return queue.stream().mapToLong(Portion::share).sum() - 1;
+    }
+
     long queuedBytes() {
         return queuedBytes;
     }

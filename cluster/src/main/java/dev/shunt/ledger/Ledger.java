@@ -16,6 +16,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.tables.RefitPlanning;
 import dev.shunt.protocol.ChangeBlock;
@@ -43,6 +44,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -60,6 +62,10 @@ public final class Ledger implements LogApplier {
         public Dataflow dataflow() {
             Dataflow inForce = setAside.over(journal);
             return twins.map(some -> some.beside(inForce, journal)).orElse(inForce);
+        }
+
+        public Optional<LoadRound> loadRound() {
+            return twins.flatMap(Twins::round);
         }
 
         /** Those of the versions that may be read from this epoch. */
@@ -252,7 +258,12 @@ public final class Ledger implements LogApplier {
     }
 
     /** Whether its swap must wait for the end of a large load. One that only renames or computes on read need not. */
-    public synchronized boolean swapAwaitsLoad(Migration migration) {
+    public synchronized boolean swapAwaitsLoad(RunningMigration ready) {
+        return swapAwaitsTwins(ready.migration())
+                || !loadRoundOutlasts(() -> state.journal().versionAfter(ready).dataflow());
+    }
+
+    private boolean swapAwaitsTwins(Migration migration) {
         return migration.needsFilling()
                 ? lacksTwins(migration)
                 : twinned.all().stream().anyMatch(twins -> twins.areNeededBy(migration, state.journal()));
@@ -279,14 +290,52 @@ public final class Ledger implements LogApplier {
     }
 
     /** What a migration must wait for besides other migrations. */
-    public synchronized List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request) {
-        return claim.waitsForLoad(request, isReachedByLoad(claim.footprint())) && hasUnpublishedLargeLoad()
+    public synchronized List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request, Plan plan) {
+        return loadInTheWayOf(claim, request, !loadRoundOutlasts(plan::transition));
+    }
+
+    private List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request, boolean mayEndRound) {
+        boolean awaitsRound = mayEndRound
+                && loadRound()
+                        .filter(round -> round.mayBeTouchedBy(
+                                claim.footprint(), state.journal().dataflow()))
+                        .isPresent();
+        return awaitsRound
+                        || (claim.waitsForLoad(request, isReachedByLoad(claim.footprint()))
+                                && hasUnpublishedLargeLoad())
                 ? List.of(Blocker.LARGE_LOAD)
                 : List.of();
     }
 
-    public List<Blocker> loadInTheWayOf(QueuedMigration entry) {
-        return loadInTheWayOf(entry.claim(), entry.request());
+    public synchronized List<Blocker> loadInTheWayOf(QueuedMigration entry) {
+        return loadInTheWayOf(entry.claim(), entry.request(), true);
+    }
+
+    /** Present while stores are behind the large load. */
+    public synchronized Optional<LoadRound> loadRound() {
+        return twinned.round();
+    }
+
+    /**
+     * The stores that a {@link Step.BeginLoadRound} would leave behind now. Once reads have used the load's twins, no group that is set aside gets a
+     * freeze, whose replay would need those stores as they were before.
+     */
+    public synchronized List<StoreId> storesForALoadRound() {
+        return largeLoad()
+                .filter(load -> featureLevel() >= SetAside.Round.LEVEL
+                        && loadRound().isEmpty()
+                        && transactions.canAdvanceLoad()
+                        && transactions.largeLoad().orElseThrow().rowsBeforeItsLast() > 0
+                        && interim.map(Interim::from).equals(Optional.of(load.from())))
+                .flatMap(twinned::of)
+                .map(twins -> LoadRound.candidates(twins, state.journal()))
+                .orElse(List.of());
+    }
+
+    private boolean loadRoundOutlasts(Supplier<Dataflow> next) {
+        return loadRound()
+                .map(round -> round.outlasts(state.journal().dataflow(), next.get()))
+                .orElse(true);
     }
 
     /**
@@ -302,7 +351,8 @@ public final class Ledger implements LogApplier {
     }
 
     public synchronized boolean canAdvanceLoad() {
-        return transactions.canAdvanceLoad();
+        return transactions.canAdvanceLoad()
+                && loadRound().flatMap(LoadRound::startsAt).isEmpty();
     }
 
     /** The open load for whose rows later writes are waiting, if there is one. */
@@ -559,7 +609,7 @@ public final class Ledger implements LogApplier {
                                 .map(part -> transactions.accept(part, writableTables(), this::isDurable, step))
                                 .toList());
             case Step.AdvanceLoad(long rows) -> {
-                transactions.advanceLoad(rows);
+                advanceLoad(rows);
                 yield Verdict.APPLIED;
             }
             case Step.ReserveLoad step -> transactions.reserve(step) ? Verdict.APPLIED : Verdict.VOID;
@@ -621,6 +671,7 @@ public final class Ledger implements LogApplier {
             case Step.RollBack step -> moveTo(journal.rollBack(step).map(state::journalled));
             case Step.Release(long version) -> moveTo(journal.release(version).map(state::journalled));
             case Step.SetAsideStores step -> setAside(step);
+            case Step.BeginLoadRound step -> begin(step);
             case Step.EndRound step -> end(step);
             case Step.GiveUpRound(int round) -> {
                 setAside = setAside.withoutRowsOf(behind -> behind.round().number() == round);
@@ -665,7 +716,7 @@ public final class Ledger implements LogApplier {
                 && state.journal()
                         .running(step.migration())
                         .map(RunningMigration::migration)
-                        .filter(migration -> !migration.needsFilling() && swapAwaitsLoad(migration))
+                        .filter(migration -> !migration.needsFilling() && swapAwaitsTwins(migration))
                         .isPresent();
         boolean isSettled = state.journal()
                 .running(step.migration())
@@ -736,8 +787,35 @@ public final class Ledger implements LogApplier {
                 .journalled(journal.withNumbersTaken(1 + setAside.numbersFrom(journal.firstFreeNumber())))));
     }
 
+    private Verdict begin(Step.BeginLoadRound step) {
+        List<StoreId> stores = storesForALoadRound();
+        if (stores.isEmpty() || !largeLoad().orElseThrow().from().equals(step.from())) {
+            return Verdict.VOID;
+        }
+        Journal journal = state.journal();
+        twinned = twinned.in(
+                Optional.of(new LoadRound(journal.firstFreeNumber(), stores, step.patienceMillis(), Optional.empty())));
+        return moveTo(Optional.of(state.journalled(journal.withNumbersTaken(1))));
+    }
+
+    /** During a round, the last row stays. */
+    private void advanceLoad(long rows) {
+        Optional<LoadRound> round = loadRound();
+        long most = round.isEmpty()
+                ? Long.MAX_VALUE
+                : transactions.largeLoad().orElseThrow().rowsBeforeItsLast();
+        transactions.advanceLoad(Math.min(rows, most));
+        if (rows >= most && round.filter(own -> own.startsAt().isEmpty()).isPresent()) {
+            twinned = twinned.in(round.map(own -> own.startingAt(committed())));
+        }
+    }
+
     public synchronized boolean canEndRound(int round) {
-        return endable(round).isPresent();
+        return isOfTheLoad(round) || endable(round).isPresent();
+    }
+
+    private boolean isOfTheLoad(int round) {
+        return loadRound().filter(own -> own.number() == round).isPresent();
     }
 
     /** Stores that were behind when a large load began have no twins, so their views could not be read until it has ended. */
@@ -753,6 +831,10 @@ public final class Ledger implements LogApplier {
     }
 
     private Verdict end(Step.EndRound step) {
+        if (isOfTheLoad(step.round())) {
+            twinned = twinned.in(Optional.empty());
+            return Verdict.APPLIED;
+        }
         Optional<Behind> behind = endable(step.round());
         Journal journal = state.journal();
         behind.ifPresent(ended -> setAside = setAside.afterTheRoundOf(ended, journal.firstFreeNumber()));
@@ -842,7 +924,7 @@ public final class Ledger implements LogApplier {
     }
 
     private Verdict moveTo(Optional<ClusterState> next) {
-        if (next.isEmpty()) {
+        if (next.isEmpty() || !loadRoundOutlasts(next.get().journal()::dataflow)) {
             return Verdict.VOID;
         }
         if (next.get().journal().live().number() != state.journal().live().number()

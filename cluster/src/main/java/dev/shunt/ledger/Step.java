@@ -254,6 +254,14 @@ public sealed interface Step {
     @Since(SetAside.Round.LEVEL)
     record GiveUpRound(int round) implements Step {}
 
+    /**
+     * Begins a {@link LoadRound}. Void unless the large load after that point has rows to come, and reads use its twins.
+     *
+     * @param patienceMillis how long its backfills may run
+     */
+    @Since(SetAside.Round.LEVEL)
+    record BeginLoadRound(CommitPoint from, long patienceMillis) implements Step {}
+
     /** Notes orders of a deposed coordinator that workers refused. */
     record CountRefusals(int count) implements Step {}
 }

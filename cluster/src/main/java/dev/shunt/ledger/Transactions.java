@@ -140,7 +140,7 @@ final class Transactions {
     void advanceLoad(long rows) {
         for (long moved = 0; moved < rows && canAdvanceLoad(); ) {
             Portion next = largeLoad.get().release(rows - moved);
-            moved += next.range().map(range -> range.to() - range.from()).orElse(next.rows());
+            moved += next.share();
             Optional<LoadManifest> locked = locks().flatMap(LoadLocks::rows);
             largeLoad = largeLoad.filter(load -> load.progress().isPresent());
             backlog.addOfLargeLoad(next, loadInProgress());

@@ -3,6 +3,7 @@ package dev.shunt.ledger;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.LoadInProgress;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -35,6 +36,17 @@ record TwinnedLoads(List<Twins> all, int numbersTaken) {
                         .map(twins -> twins.keptIn(journal, setAside, featureLevel))
                         .toList(),
                 numbersTaken);
+    }
+
+    /** Only the last load can have one, as it does not end before that has. */
+    Optional<LoadRound> round() {
+        return all.isEmpty() ? Optional.empty() : all.getLast().round();
+    }
+
+    TwinnedLoads in(Optional<LoadRound> round) {
+        var changed = new ArrayList<>(all);
+        changed.add(changed.removeLast().in(round));
+        return new TwinnedLoads(List.copyOf(changed), numbersTaken);
     }
 
     Optional<Twins> of(LoadInProgress load) {

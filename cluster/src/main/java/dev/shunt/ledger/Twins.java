@@ -1,6 +1,7 @@
 package dev.shunt.ledger;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Accumulator;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.RowFailure;
@@ -35,8 +36,15 @@ import java.util.stream.Stream;
  *
  * @param from the point just before the load
  * @param migrations those that had built their hidden state by then, which has twins too
+ * @param round present while some of the origins are behind
  */
-public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long> migrations, List<Twin> all) {
+public record Twins(
+        long load,
+        CommitPoint from,
+        List<StoreId> tables,
+        List<Long> migrations,
+        List<Twin> all,
+        @Since(SetAside.Round.LEVEL) Optional<LoadRound> round) {
 
     /**
      * @param accumulators those that the origin had, complete, when the load began
@@ -74,7 +82,8 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
                         predecessorOf(store).filter(fresh::contains).map(ids::get)));
             }
         }
-        return new Twins(load, progress.from(), progress.tables(), built, all).keptIn(journal, setAside, featureLevel);
+        return new Twins(load, progress.from(), progress.tables(), built, all, Optional.empty())
+                .keptIn(journal, setAside, featureLevel);
     }
 
     /** Without those whose origins have gone, stopped or gained an accumulator, and without all that those feed. */
@@ -102,7 +111,11 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
                 kept.put(store.id(), new Twin(store.id(), twin.id, accumulatorsOf(store), twin.predecessor));
             }
         }
-        return new Twins(load, from, tables, built, List.copyOf(kept.values()));
+        return new Twins(load, from, tables, built, List.copyOf(kept.values()), round.flatMap(own -> own.among(fresh)));
+    }
+
+    Twins in(Optional<LoadRound> other) {
+        return new Twins(load, from, tables, migrations, all, other);
     }
 
     /** Whether some of the load may be in a store that this change builds or reads. */
@@ -155,7 +168,8 @@ public record Twins(long load, CommitPoint from, List<StoreId> tables, List<Long
     /** The dataflow that is in force, with the twins too. */
     public Dataflow beside(Dataflow inForce, Journal journal) {
         Map<StoreId, StoreId> ids = byOrigin();
-        var stores = new ArrayList<>(inForce.stores());
+        var stores = new ArrayList<>(
+                round.map(own -> own.over(inForce)).orElse(inForce).stores());
         Map<StoreId, Twin> twins = twinsByOrigin();
         completeStores(journal, migrations).stream()
                 .filter(store -> ids.containsKey(store.id()))

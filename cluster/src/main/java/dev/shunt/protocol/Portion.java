@@ -33,6 +33,11 @@ public record Portion(ChangeBlock changes, List<LoadFile> files, Optional<Range>
         return changes.rows() + filedRows();
     }
 
+    /** Its rows as {@link #divide} counts them, which leaves out how each file rounds its part. */
+    public long share() {
+        return range.map(part -> part.to - part.from).orElseGet(this::rows);
+    }
+
     public long filedRows() {
         return files.stream().mapToLong(this::rowsIn).sum();
     }

@@ -13,7 +13,6 @@ import dev.shunt.engine.EpochOutcome;
 import dev.shunt.engine.build.BuildOrder;
 import dev.shunt.engine.changelog.Stamp;
 import dev.shunt.engine.guard.WorkLimit;
-import dev.shunt.engine.program.BackfillId;
 import dev.shunt.estimate.Countdown;
 import dev.shunt.ledger.Checkpoint;
 import dev.shunt.ledger.FillProgress;
@@ -204,7 +203,7 @@ final class EpochDriver {
         if (caughtUp) {
             loadFeed.review(point);
         }
-        rounds.review();
+        rounds.review(point);
         NextStep step = NextStep.of(state(), () -> demand(urgent));
         waitsFor = EpochsWait.WORKERS;
         switch (step) {
@@ -272,7 +271,7 @@ final class EpochDriver {
     }
 
     private boolean hasBuildWork() {
-        return rounds.haveWorkLeft() || builds.stream().anyMatch(build -> build.hasWorkAt(point));
+        return rounds.haveWorkAt(point) || builds.stream().anyMatch(build -> build.hasWorkAt(point));
     }
 
     /** Whether writes that are due wait for a migration to catch up. */
@@ -348,7 +347,7 @@ final class EpochDriver {
 
     /** Migration work waits during recovery, and while memory is short. */
     private boolean wantsToFill() {
-        return (rounds.haveWorkLeft() || !builds.stream().allMatch(MigrationBuild::isFilled))
+        return (rounds.haveWorkAt(point) || !builds.stream().allMatch(MigrationBuild::isFilled))
                 && caughtUp
                 && failures.allowsPiecesAt(point)
                 && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
@@ -363,7 +362,7 @@ final class EpochDriver {
         List<MigrationBuild> missing = builds.stream()
                 .filter(build -> build.missesEpoch(point, work.writes().end()))
                 .toList();
-        var behind = new TreeSet<BackfillId>();
+        var behind = new TreeSet<>(rounds.waitingAt(point));
         missing.forEach(build -> behind.addAll(build.fallBehind()));
         BuildOrder order = wanted.leavingBehind(behind);
         fills.ifPresent(driver -> driver.epochStarted(order));
@@ -402,7 +401,7 @@ final class EpochDriver {
                     took.toMillis(),
                     Math.round(1000 * cost.busySeconds()),
                     Math.round(1000 * cost.workSeconds()));
-            measure(took, cost, work.writes(), forFills, reports);
+            measure(took, cost, work, forFills, reports);
             finish(work, reports);
         };
         FileCopies copies = roster.files();
@@ -438,7 +437,7 @@ final class EpochDriver {
         Journal journal = work.journal();
         Optional<Stage> next = Optional.of(Stage.of(journal, work.setAside()));
         Set<Integer> roundsBefore = rounds.numbers();
-        if (!next.equals(stage)) {
+        if (!next.equals(stage) || !rounds.follows(work.loadRound())) {
             rounds.follow(work);
         }
         if (lacksABuild
@@ -576,10 +575,14 @@ final class EpochDriver {
                 .dueAt(countdown.dueAtMillis(term.loop().wallMillis()));
     }
 
-    private void measure(Duration took, EpochCost cost, Stretch writes, boolean forFills, List<EpochReport> reports) {
+    private void measure(Duration took, EpochCost cost, Ledger.Work work, boolean forFills, List<EpochReport> reports) {
+        Stretch writes = work.writes();
         countWork(took, forFills, writes.includesLoad(), reports);
         if (!forFills) {
-            pace.observe(took, cost, writes);
+            pace.observe(took, cost, work);
+        }
+        if (work.loadRound().isEmpty()) {
+            loadFeed.computed(writes, cost, reports);
         }
         window.epochEnded(writes, cost);
         if (caughtUp && fills.isEmpty() && !writes.includesLoad()) {

@@ -222,7 +222,7 @@ final class EpochFailureHandler {
         if (failure.inBackfill()) {
             String why = failure.whyIndivisible().orElse("one row " + TOO_MUCH);
             // A change may need more memory than a build from nothing, so only the failure of that is final.
-            return stores.stream().anyMatch(this::isBehind)
+            return stores.stream().anyMatch(this::catchesUp)
                             || buildingOn(stores).stream().anyMatch(catchUps::hasFallenBehind)
                     ? blame(stopping(stores, SetAside.Cause.HEAVY_WRITE, why))
                     : cannotGoOn(stores, SetAside.Cause.TOO_LARGE, why);
@@ -337,6 +337,14 @@ final class EpochFailureHandler {
         return term.ledger().setAside().isBehind(store);
     }
 
+    private boolean catchesUp(StoreId store) {
+        return isBehind(store)
+                || term.ledger()
+                        .loadRound()
+                        .filter(round -> round.stores().contains(store))
+                        .isPresent();
+    }
+
     private boolean isBuilt(StoreId store) {
         Journal journal = term.state().journal();
         return !Objects.equals(
@@ -364,7 +372,7 @@ final class EpochFailureHandler {
                 term.loop().wallMillis(),
                 term.ledger()::originsOf,
                 store -> term.state().journal().dataflow().storesById().containsKey(store) && !isSpared(store),
-                store -> isBuilt(store) || isBehind(store));
+                store -> isBuilt(store) || catchesUp(store));
         if (!culprits.isEmpty()) {
             String reason = "nodes ran out of memory twice while computing it";
             List<StoreId> built = culprits.stream().filter(this::isBuilt).toList();

@@ -5,6 +5,7 @@ import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Claim;
+import dev.shunt.ledger.LoadRound;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.planner.Downstream;
@@ -19,6 +20,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -120,13 +122,20 @@ final class FullDisks {
 
     /** No estimate has said that a catch-up fits. Its views are built again instead, which is judged first. */
     private void giveUpCatchingUp() {
-        term.ledger().setAside().rounds().stream()
+        Stream.concat(
+                        term.ledger().setAside().rounds().stream()
+                                .<Step>map(round -> new Step.GiveUpRound(round.number())),
+                        term.ledger().loadRound().stream()
+                                .map(round -> LoadRound.givingUp(
+                                        round.stores(),
+                                        "a disk was too full for a large transaction",
+                                        term.loop().wallMillis())))
                 .filter(_ -> !givingUp)
                 .findFirst()
-                .ifPresent(round -> {
-                    LOG.warn("the stores {} stop catching up, as a disk is too full", round.stores());
+                .ifPresent(step -> {
+                    LOG.warn("stores stop catching up, as a disk is too full: {}", step);
                     givingUp = true;
-                    term.afterwards(term.append(new Step.GiveUpRound(round.number())), () -> givingUp = false);
+                    term.afterwards(term.append(step), () -> givingUp = false);
                 });
     }
 

@@ -105,13 +105,15 @@ public final class LoadPace {
         largeLoadBegins();
     }
 
-    /** {@code cost} is the part of the epoch's that is put down to its loads. */
-    void observe(EpochCost cost, Stretch writes) {
+    /** {@code cost} is the part of the epoch's that is put down to its loads. If it has left stores behind, it says nothing of the next load. */
+    void observe(EpochCost cost, Stretch writes, boolean leftStoresBehind) {
         // A short epoch is mostly fixed cost, so it can show only that rows are cheaper than was thought.
         boolean brief = cost.seconds() < PartSize.TARGET_SECONDS;
-        rowsByTables(writes)
-                .forEach((tables, rows) -> rowsPerSecond.merge(
-                        tables, rows / cost.seconds(), (known, now) -> brief ? Math.max(known, now) : now));
+        if (!leftStoresBehind) {
+            rowsByTables(writes)
+                    .forEach((tables, rows) -> rowsPerSecond.merge(
+                            tables, rows / cost.seconds(), (known, now) -> brief ? Math.max(known, now) : now));
+        }
         if (writes.largeLoadRows() > 0) {
             part.observe(writes.largeLoadRows(), cost);
         }

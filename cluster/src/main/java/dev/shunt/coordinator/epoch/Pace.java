@@ -45,9 +45,13 @@ public final class Pace {
         return plainEpoch;
     }
 
-    void observe(Duration took, EpochCost cost, Stretch writes) {
+    void observe(Duration took, EpochCost cost, Ledger.Work work) {
+        Stretch writes = work.writes();
         if (writes.includesLoad()) {
-            loads.observe(cost.without(window.secondsFor(WriteSize.loggedIn(writes.portions()))), writes);
+            loads.observe(
+                    cost.without(window.secondsFor(WriteSize.loggedIn(writes.portions()))),
+                    writes,
+                    work.loadRound().isPresent());
         }
         if (writes.largeLoadRows() == 0) {
             plainEpoch = plainEpoch.plus(took).dividedBy(2);

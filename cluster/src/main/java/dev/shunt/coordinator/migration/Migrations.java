@@ -127,7 +127,7 @@ public final class Migrations {
         if (held.get().isHeldButBehind()) {
             return promoteOnceCaughtUp(request);
         }
-        if (term.ledger().swapAwaitsLoad(held.get().migration())) {
+        if (term.ledger().swapAwaitsLoad(held.get())) {
             // It caught up just after a large load had chosen its twins. The client asks again.
             return watch(migration).thenApply(ApplyReply::of);
         }
@@ -234,7 +234,7 @@ public final class Migrations {
                 .filter(running -> running.readyToSwap()
                         && (swapsUnasked(running)
                                 || cuttingOver.containsKey(running.migration().id())))
-                .filter(running -> !term.ledger().swapAwaitsLoad(running.migration()))
+                .filter(running -> !term.ledger().swapAwaitsLoad(running))
                 .filter(running -> spotChecks.lets(running)
                         || term.ledger().misfitIn(running).isPresent())
                 .filter(fills::lets)

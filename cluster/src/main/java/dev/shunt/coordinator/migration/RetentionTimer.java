@@ -48,6 +48,7 @@ public final class RetentionTimer {
         if (!releasing
                 && live.retainsPrior()
                 && journal.swapping().isEmpty()
+                && term.ledger().loadRound().isEmpty()
                 && !running.equals(releasedBeside)
                 && (term.loop().since(liveSince).toMillis() >= live.retainMillis()
                         || writersHeld.minus(writersHeldBefore).compareTo(MOST_WAIT_OF_WRITERS) >= 0

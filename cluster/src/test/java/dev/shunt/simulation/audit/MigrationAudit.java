@@ -332,6 +332,7 @@ public final class MigrationAudit implements Observer {
                 behind.add(step.migration());
                 reportedHeld.remove(step.migration());
             }
+            case Step.BeginLoadRound _ -> world.count("behind: a load's round has begun");
             case Step.EndRound _ -> world.count("behind: a round has ended");
             case Step.Publish step -> step.publication().held().forEach(behind::remove);
             case Step.PublishInterim _ ->

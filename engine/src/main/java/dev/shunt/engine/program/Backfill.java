@@ -3,6 +3,7 @@ package dev.shunt.engine.program;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.MissedChanges;
 import dev.shunt.dataflow.Source;
+import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.vector.VectorCompiler;
@@ -148,10 +149,11 @@ public record Backfill(
         return target.store().inputs().stream().filter(this::owes);
     }
 
-    /** Whether no epoch writes the store before the backfill is attached. */
+    /** Whether no epoch writes the store before the backfill is attached. An output that is behind a large load is still stamped. */
     public boolean stopsItsStore() {
-        return target.store().inputs().stream()
-                .allMatch(input -> owes(input) || input.flow().source() instanceof Source.Unit);
+        return !(target.store() instanceof Store.Output && missed().isPresent())
+                && target.store().inputs().stream()
+                        .allMatch(input -> owes(input) || input.flow().source() instanceof Source.Unit);
     }
 
     public IntStream fills() {

@@ -1,0 +1,42 @@
+package dev.shunt.coordinator.epoch;
+
+import dev.shunt.dataflow.StoreId;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.Map;
+
+/**
+ * What the rest of a large load would cost in parts, going by one of them. Backfills compute each changed row once, where each part may change
+ * it again. But they cost a few epochs and a checkpoint more, and gain little for stores that the load hardly writes. See journal/large-loads-as-backfills.md.
+ *
+ * @param rowsWritten by the part's epoch
+ */
+record LoadForecast(long partRows, double busySeconds, Map<StoreId, Long> rowsWritten) {
+    private static final double SECONDS_WORTH_A_ROUND = 3;
+    private static final int ROWS_WRITTEN_FOR_EACH = 2;
+
+    /** Backfills may get only an eighth of the cores. */
+    private static final int TIMES_THE_PARTS = 8;
+
+    private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
+
+    boolean isLong(long rowsLeft) {
+        return secondsFor(rowsLeft) >= SECONDS_WORTH_A_ROUND;
+    }
+
+    boolean fansOutIn(Collection<StoreId> stores) {
+        return stores.stream()
+                        .mapToLong(store -> rowsWritten.getOrDefault(store, 0L))
+                        .sum()
+                >= ROWS_WRITTEN_FOR_EACH * partRows;
+    }
+
+    /** A round that takes longer has met rows that are far worse than the part's. An epoch with those would have passed its limit. */
+    Duration patienceFor(long rowsLeft) {
+        return LEAST_PATIENCE.plusMillis((long) (1000 * TIMES_THE_PARTS * secondsFor(rowsLeft)));
+    }
+
+    private double secondsFor(long rows) {
+        return busySeconds * rows / partRows;
+    }
+}
