@@ -1,19 +1,21 @@
 package dev.shunt.ledger;
 
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.change.Blocker;
 import dev.shunt.change.Budget;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.PlanFootprint;
 import java.util.Collections;
 import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * All that decides whether a migration can run beside another.
  *
  * @param builds whether it has state to build, and so takes a while
  * @param stopsViews whether it is a rebuild. Reads know of one point at which views are stopped, so there is one at a time
- * @param crowdedBy the migrations that admission found no room beside, each with the reason
+ * @param crowdedBy the migrations that admission found no room beside, each with the reason. {@link Blocker#LARGE_LOAD} may be one
  */
 public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews, Map<Long, String> crowdedBy) {
     public static Claim of(Plan plan, PlanFootprint footprint) {
@@ -24,6 +26,15 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews,
         return new Claim(footprint, builds, stopsViews, migrations);
     }
 
+    /** For one that has found a large load in its way. If only a {@link LoadRound} was, this keeps its turn before the next load. */
+    public Map<Long, String> crowdedByALoadToo(PlanRequest request) {
+        var all = new TreeMap<>(crowdedBy);
+        if (!waitsForLoad(request, true)) {
+            all.put(Blocker.LARGE_LOAD.migration(), Blocker.LARGE_LOAD.reason());
+        }
+        return all;
+    }
+
     /**
      * No view can stop in the middle of a large load, and no window can be judged, as the load slows all epochs. A build that
      * the load reaches can end only after it, so no other budget can be judged either. Nor can such a hold become ready, and
@@ -32,6 +43,7 @@ public record Claim(PlanFootprint footprint, boolean builds, boolean stopsViews,
     boolean waitsForLoad(PlanRequest request, boolean reached) {
         Budget budget = request.options().budget().orElse(Budget.UNLIMITED);
         return stopsViews
+                || crowdedBy.containsKey(Blocker.LARGE_LOAD.migration())
                 || (builds && budget.windowMillis().isPresent())
                 || (reached
                         && (builds ? !budget.isUnlimited() : request.options().hold()));

@@ -291,24 +291,17 @@ public final class Ledger implements LogApplier {
 
     /** What a migration must wait for besides other migrations. */
     public synchronized List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request, Plan plan) {
-        return loadInTheWayOf(claim, request, !loadRoundOutlasts(plan::transition));
+        return loadRoundOutlasts(plan::transition) ? loadInTheWayOf(claim, request) : List.of(Blocker.LARGE_LOAD);
     }
 
-    private List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request, boolean mayEndRound) {
-        boolean awaitsRound = mayEndRound
-                && loadRound()
-                        .filter(round -> round.mayBeTouchedBy(
-                                claim.footprint(), state.journal().dataflow()))
-                        .isPresent();
-        return awaitsRound
-                        || (claim.waitsForLoad(request, isReachedByLoad(claim.footprint()))
-                                && hasUnpublishedLargeLoad())
+    private synchronized List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request) {
+        return claim.waitsForLoad(request, isReachedByLoad(claim.footprint())) && hasUnpublishedLargeLoad()
                 ? List.of(Blocker.LARGE_LOAD)
                 : List.of();
     }
 
-    public synchronized List<Blocker> loadInTheWayOf(QueuedMigration entry) {
-        return loadInTheWayOf(entry.claim(), entry.request(), true);
+    public List<Blocker> loadInTheWayOf(QueuedMigration entry) {
+        return loadInTheWayOf(entry.claim(), entry.request());
     }
 
     /** Present while stores are behind the large load. */

@@ -10,7 +10,6 @@ import dev.shunt.planner.Downstream;
 import dev.shunt.planner.PlanFootprint;
 import dev.shunt.planner.wiring.Stores;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -93,12 +92,6 @@ public record LoadRound(int number, List<StoreId> stores, long patienceMillis, O
                 .filter(store -> !store.equals(old.get(store.id())))
                 .noneMatch(store -> needed.contains(store.id())
                         || Downstream.originsOf(store).anyMatch(own::contains));
-    }
-
-    /** False only if it {@link #outlasts} any plan with this footprint. */
-    boolean mayBeTouchedBy(PlanFootprint footprint, Dataflow inForce) {
-        return !Collections.disjoint(footprint.readStores(), stores)
-                || !Collections.disjoint(footprint.changedStores(), Downstream.withOrigins(stores, inForce));
     }
 
     /** Has some of its stores built again, so that the load need not wait for them. {@code why} completes the word "because". */

@@ -49,6 +49,11 @@ class RandomFaultsTest {
     }
 
     @Test
+    void storesThatFallBehindALoadCatchUpWithItThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 10), RandomRun::withLoadRounds);
+    }
+
+    @Test
     void everyPromiseHoldsWhileNodesAreAlsoSlow() {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::withSlowNodes);
     }

@@ -8,6 +8,8 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.ChangePosition;
+import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.Step;
 import dev.shunt.loop.Futures;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.tables.RefitPlanning;
@@ -40,6 +42,7 @@ final class RandomRun {
     private Definition first = Definition.PLAIN;
     private Runnable atEnd = () -> {};
     private Duration extraTime = Duration.ZERO;
+    private Duration longestPause = ofSeconds(4);
     private boolean ending;
 
     private RandomRun(World world, boolean allowRebuild, boolean holds, boolean loads) {
@@ -92,6 +95,46 @@ final class RandomRun {
     /** Most of the loads are blind, and of the keys that other writers use. */
     static World withLongCopies(long seed) {
         return withLongLoads(seed, seed % 5 == 0, Traffic::alsoCopy);
+    }
+
+    /** The stores below most loads fall behind them. The seed picks among kinds of loads, holds, a team, heavy writes and subscribers. */
+    static World withLoadRounds(long seed) {
+        var world = new World(seed);
+        var run = new RandomRun(
+                world, withTinyLoads(world, Setup.draw(world)), seed % 2 == 0, seed % 13 < 3, seed % 5 == 0);
+        if (seed % 17 < 4) {
+            run.cluster.traffic.alsoLoadCustomers();
+        } else {
+            run.cluster.traffic.alsoCopy();
+        }
+        run.extraTime = ofSeconds(20);
+        run.longestPause = ofSeconds(world.pick(List.of(4, 20)));
+        run.slowLoadsDown();
+        run.keepBeginningLoadRounds();
+        if (seed % 3 == 0) {
+            return withSubscribers(run, seed);
+        }
+        run.team = seed % 11 < 2;
+        if (seed % 7 < 2) {
+            run.runWithHeavyWrites();
+        } else {
+            run.run();
+        }
+        return world;
+    }
+
+    /** These loads are too small for the coordinator to want one, but it must be right at any moment at which the ledger takes it. */
+    private void keepBeginningLoadRounds() {
+        world.after(world.upTo(ofMillis(500)), () -> {
+            cluster.log
+                    .witness()
+                    .largeLoad()
+                    .ifPresent(load -> cluster.log.replay(new Entry(
+                            cluster.log.term(), new Step.BeginLoadRound(load.from(), Calm.PATIENCE.toMillis()))));
+            if (!ending) {
+                keepBeginningLoadRounds();
+            }
+        });
     }
 
     private static World withLongLoads(long seed, boolean writesAreLoads, Consumer<Traffic> moreLoads) {
@@ -313,7 +356,7 @@ final class RandomRun {
         if (ending) {
             return CompletableFuture.completedFuture(null);
         }
-        return CompletableFuture.supplyAsync(this::nextDefinition, within(ofSeconds(4)))
+        return CompletableFuture.supplyAsync(this::nextDefinition, within(longestPause))
                 .thenCompose(next -> cluster.operator.begin(next, options()))
                 .thenCompose(begun -> begun.map(this::finish).orElse(CompletableFuture.completedFuture(null)))
                 .thenCompose(_ -> keepMigrating());

@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.migration;
 
 import dev.shunt.admin.MigrationApi.PlanReply;
+import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.Problem;
 import dev.shunt.change.Blocker;
 import dev.shunt.change.Estimate;
@@ -30,6 +31,13 @@ sealed interface Admission {
     default Admission leavingUnrehearsed(List<String> views) {
         return this instanceof Admitted(PlannedChange planned, Forecast forecast)
                 ? new Admitted(planned.leavingUnrehearsed(views), forecast)
+                : this;
+    }
+
+    default Admission keepingItsTurn(PlanRequest request) {
+        return this instanceof MustWait(PlannedChange planned, List<Blocker> blockers)
+                        && blockers.contains(Blocker.LARGE_LOAD)
+                ? new MustWait(planned.waitingFor(planned.claim().crowdedByALoadToo(request)), blockers)
                 : this;
     }
 

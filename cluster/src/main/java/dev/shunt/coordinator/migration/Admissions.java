@@ -52,7 +52,8 @@ public final class Admissions {
                         admission -> admission instanceof Admission.Admitted admitted
                                 ? afterCopies(admitted, journal, migration, request)
                                 : admission,
-                        term.loop());
+                        term.loop())
+                .thenApply(admission -> admission.keepingItsTurn(request));
     }
 
     SourceCopies copiesFor(PlannedChange planned, Journal journal, PlanRequest request) {
