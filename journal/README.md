@@ -177,7 +177,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Debezium's transactions are committed by their ends](debezium-by-its-ends.md)
 - [Sources keep a checked contract](sources-keep-a-contract.md)
 - [Small writes, and the way in](small-writes.md)
-- [A large load as a backfill: a design, not built](large-loads-as-backfills.md)
+- [The stores below a large load catch up with it once](large-loads-as-backfills.md)
 - [Loads in proportion to the cluster](loads-side-by-side.md)
 - [Debezium's snapshots are taken from its notifications](debezium-by-its-notifications.md)
 - [A view waits for the copy of a table that it comes to read](views-wait-for-copies.md)

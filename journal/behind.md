@@ -63,11 +63,9 @@ A first user's `DELETE` of 132,000 old events took 205 s at `f18330ba`. It was r
 | It went through in slices, none of which overran (two runs after it) | 32.8, 30.7 | 86, 84 | 0.2; 2.2 |
 
 `shunt.stores` shows where the time went: 28 s in the groups of `sessions`, 9 s in its window, and 5 s in all else. Sessions are numbered from a user's first, so deleting that one gives every later one another key.
-The events' keys are random, so each slice meets the busy users again, and renumbers them again. A rebuild of the view took 2.8 s. What decides between the two rows was not traced; nothing in this change touches the slicing.
+The events' keys are random, so each slice meets the busy users again, and renumbers them again. A rebuild of the view took 2.8 s. Which row one gets depends on whether some slice happens to pass the limit of an epoch. Such a load now [has a round of its own](large-loads-as-backfills.md).
 
 ## What stands in the way
-- **Large loads still go through epochs in slices.** The rounds give the missing owner for [their backfills](large-loads-as-backfills.md): mark the origins as behind from the load's start, feed the slices only to the tables,
-  and hold back the last slice until `EndRound`. To be solved first: a stamp writes an origin's changelog while its backfill holds a snapshot of that, and a migration that begins in mid-load would read origins that stand still.
 - **Hidden state still [falls behind](catching-up-after-a-heavy-write.md) by the coordinator's order,** with its gaps and pauses. The same rounds would end it at a readable point. But to swap there, a group would have to hold single accumulators
   of a live store, since other views need the rest fresh, and a reader would see a view go back to an earlier point.
 - A migration that builds on a live store which falls behind still begins again, and that ends the generation.

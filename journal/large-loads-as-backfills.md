@@ -1,24 +1,46 @@
-# A large load as a backfill: a design, not built
+# The stores below a large load catch up with it once
 
-**Problem.** A `COPY` of 3M rows under live views took 113 s, where a restore of 5.4M took 59. Both figures are from the engine before traces, and were not taken again.
-Such a load goes through the live epochs in parts of half a second. Each part probes every join and group below it, and adds a run to each.
+## The problem
+A large transaction goes through the epochs in parts of half a second, between other writes. Deleting 132,000 old events below sessions [took 31 s](behind.md#deleting-old-events-below-sessions).
+Sessions are numbered from a user's first, and the events' keys are random. So each part meets the busy users again, and renumbers them again.
+The epochs' log shows it: a part of 500 rows changed 88,000, and one of 663 changed 121,000. A part that costs more is made smaller, which makes more parts.
 
-**Design.** Keep the [twins](bugs/writes-behind-a-load.md), the locks and the one place in the log, and change only how the origins get the rows.
-Readers use the twins, so the origins may stand still, as the forks below [a patch](backfills-on-traces.md) do.
+An earlier run of 11.6 s was no faster mechanism. There a part happened to pass the limit of an epoch, and the view was built again.
 
-1. The commit forks the twins, as now. Every origin below the load's tables is held from that point, and takes a snapshot.
-2. Each shard turns its part of the files into sorted runs of the table, in the background, and one epoch attaches them. The files are already cut by shard, so nothing is shuffled.
-   The keys are locked, so no later write can lie under them.
-3. Each origin below gets its source now less its source at the snapshot, stage by stage, by the backfill that patches use.
-4. The epoch that attaches the last stage ends the load, and the twins are dropped.
+## The limit
+Each row that differs after the transaction must be written once. At worst that is the whole view, retracted and inserted.
 
-`LargeLoadFeed`, `AdvanceLoad`, `Portion.Range` and the sizing of parts would go. So would the limit that a part is sized for the processors that the last one had.
+## Options
+| Option | Why, or why not |
+|---|---|
+| Larger parts | Other writers wait for each, and the work still grows with their number |
+| Sort the load by the windows' partitions | Each view has other partitions |
+| Set the views aside, as after a heavy write | They would answer from before the load, or not at all, where their twins are fresh |
+| Every load as a backfill, from its commit, the tables too | A table's first load of 25,000 rows would pay a few epochs for each stage, and a checkpoint. Every migration in mid-load would wait. And tables take 500,000 rows a second in parts |
+| **Parts for the tables. The stores below fall behind once a part has shown that it pays** | Chosen. Reads use the [twins](bugs/writes-behind-a-load.md) anyway, and the rounds of [stores that are behind](behind.md) needed one change in the engine |
 
-**What has to be solved first.**
-- A backfill belongs to a migration in the journal: its progress in checkpoints, its pace and its failures all name one. A load would have to be a second kind of owner.
-- Its end is now a position in the log, so a replay finds it again. It would become a step that waits for a checkpoint, as a swap does, which adds about a second.
-  A table's first load of 25,000 rows should not pay that, so parts may have to stay for those.
-- A migration that begins in mid-load, and builds on the origins, would find them standing still. It would have to wait.
-- A committed load cannot be rolled back, so a backfill that fails must set its view aside.
+## The design
+1. After each part `LoadForecast` says whether the rest would take 3 s or more, and writes at least two rows below for each of its own. Then `BeginLoadRound` is logged.
+2. The stores below the load's tables get `MissedChanges`, with no images: a store is the sum of its inputs after any epoch, so each shard keeps the sources as they are when it first sees the round.
+   Parts now reach only the tables, and grow to their largest size. What they cost is not learnt for the next load.
+3. The ledger keeps back the load's last row. Its locks and overwrites therefore stay as in any other moment of a load.
+4. The round's backfills start there, as elastic work. Once a recorded checkpoint has them attached, `EndRound` lets the last row in, and the load ends as ever.
 
-The other way round, with the load in forks and a swap, gives the tables new numbers, which every write and recent key names.
+A stamp still writes an output that is behind, so its backfill adds runs, and does not replace its state.
+
+Attaching tells no reader. So the round leaves out what a running or held migration uses, and all above that. While it lasts, the ledger voids any step that would change its stores or their sources, or give them a reader.
+A rename goes on. A change that builds on those stores queues; it could not have swapped before the load's end anyway.
+
+No limit of an epoch guards a backfill, and nobody sees the load until the round has ended. So it is given a minute and eight times what the parts were thought to take.
+After that, or if a disk runs short or a backfill fails, the stores that are left are set aside and built again.
+
+## Wrong guesses
+- The first design had the origins stand still from the commit, and needed a second kind of owner for backfills. Rounds are that owner, and need no fixed point.
+- A change that queued for a round lost its turn to the next load, again and again, as only rebuilds and budgets counted as waiting for loads. Its claim now says so.
+- The first part has 500 rows, and its time is mostly fixed cost. Judged by that, nearly every load on crowded cores was long. A part now counts from a quarter of a second.
+
+FIGURES
+
+## What stands in the way
+- **A view that a migration uses still takes every part,** and so does the migration's own state. Both would need the round to reach into hidden stores, whose inputs have fills.
+- A difference that is most of a view costs twice its rebuild, as the old rows are read and retracted too.

@@ -50,7 +50,7 @@ merges and checkpoints 0.35, and the load's files 0.2. The roofline is about 0.5
 - A file is copied about four times for each holder, as it is a field of a Smile record. At 1 MB these copies are humongous objects in a small heap, which is probably why larger regions helped.
   Send it as plain bytes, encoded once.
 - The gateway still makes a `RowChange` and two arrays for each row, and a change has 12 bytes of lengths and table number.
-- A large load under views: [a design](large-loads-as-backfills.md).
+- A large load under views: [since built](large-loads-as-backfills.md).
 
 ## A test that depended on the hash
 `norDoesASteadyWriterWaitForThem` means to charge an epoch as if one node had all its rows. It charged each node's rows twelve times instead, so a load of 19 rows with five on one node cost as much as 60,

@@ -13,6 +13,7 @@ import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.health.Resource;
 import dev.shunt.ledger.ClusterState;
+import dev.shunt.ledger.LoadRound;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.Interim;
@@ -163,6 +164,9 @@ final class StatusReporter {
     }
 
     private String describeLoad() {
+        if (term.ledger().loadRound().flatMap(LoadRound::startsAt).isPresent()) {
+            return "a large transaction is being applied, and its views are being computed";
+        }
         return term.ledger().reservingLoad().isPresent()
                 ? "a large transaction is reading its rows"
                 : String.format(

@@ -20,8 +20,9 @@ record LoadForecast(long partRows, double busySeconds, Map<StoreId, Long> rowsWr
 
     private static final Duration LEAST_PATIENCE = Duration.ofMinutes(1);
 
+    /** A short part is mostly fixed cost, and the next is larger. */
     boolean isLong(long rowsLeft) {
-        return secondsFor(rowsLeft) >= SECONDS_WORTH_A_ROUND;
+        return busySeconds >= PartSize.TARGET_SECONDS / 2 && secondsFor(rowsLeft) >= SECONDS_WORTH_A_ROUND;
     }
 
     boolean fansOutIn(Collection<StoreId> stores) {
