@@ -20,7 +20,7 @@ Each row that differs after the transaction must be written once. At worst that 
 | **Parts for the tables. The stores below fall behind once a part has shown that it pays** | Chosen. Reads use the [twins](bugs/writes-behind-a-load.md) anyway, and the rounds of [stores that are behind](behind.md) needed one change in the engine |
 
 ## The design
-1. After each part `LoadForecast` says whether the rest would take 3 s or more, and writes at least two rows below for each of its own. Then `BeginLoadRound` is logged.
+1. After each part `LoadForecast` says whether the rest would take 3 s or more, and writes at least 16 rows below for each of its own. Then `BeginLoadRound` is logged.
 2. The stores below the load's tables get `MissedChanges`, with no images: a store is the sum of its inputs after any epoch, so each shard keeps the sources as they are when it first sees the round.
    Parts now reach only the tables, and grow to their largest size. What they cost is not learnt for the next load.
 3. The ledger keeps back the load's last row. Its locks and overwrites therefore stay as in any other moment of a load.
@@ -37,6 +37,8 @@ After that, or if a disk runs short or a backfill fails, the stores that are lef
 ## Wrong guesses
 - The first design had the origins stand still from the commit, and needed a second kind of owner for backfills. Rounds are that owner, and need no fixed point.
 - A change that queued for a round lost its turn to the next load, again and again, as only rebuilds and budgets counted as waiting for loads. Its claim now says so.
+- We expected any load to be cheaper as a backfill, and first asked for only two rows written below for each. Under a lookup, three groups and a top three, a cold `COPY` of 500,000 rows took 8.4 s of processor time with a round, and 7.1 without.
+  And a round is elastic work, which parts are not. In the promise check's `mixture`, at a load of 170 on 32 cores, it then had an eighth of the cores and lost its ranges to one failover after another.
 - The first part has 500 rows, and its time is mostly fixed cost. Judged by that, nearly every load on crowded cores was long. A part now counts from a quarter of a second.
 
 FIGURES

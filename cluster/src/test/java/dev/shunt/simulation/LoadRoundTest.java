@@ -1,5 +1,8 @@
 package dev.shunt.simulation;
 
+import dev.shunt.algebra.SourceFile;
+import org.junit.jupiter.params.provider.ValueSource;
+import dev.shunt.ledger.Entry;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -84,9 +87,24 @@ class LoadRoundTest implements Observer {
                 .noneMatch(step -> step instanceof Step.StartGeneration || step instanceof Step.SetAsideStores);
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aCostlyLoadHasOneIfItsPartsRenumberTheSameRows(boolean renumbers) {
+        start(Setup.steady());
+        if (renumbers) {
+            addAViewThatRenumbers();
+        }
+        chargeForRows();
+        rehearsal.await(load(1_000));
+        awaitItsEnd();
+
+        assertThat(steps).filteredOn(Step.BeginLoadRound.class::isInstance).hasSize(renumbers ? 1 : 0);
+    }
+
     @Test
     void aQuickLoadHasNone() {
         start(Setup.steady());
+        addAViewThatRenumbers();
         rehearsal.await(load(1_000));
         awaitItsEnd();
 
@@ -96,6 +114,7 @@ class LoadRoundTest implements Observer {
     @Test
     void norHasOneBesideAnOlderRelease() {
         start(Setup.steady().atFeatureLevel(5));
+        addAViewThatRenumbers();
         chargeForRows();
         rehearsal.await(load(1_000));
         awaitItsEnd();
@@ -254,7 +273,19 @@ class LoadRoundTest implements Observer {
     private void beginARound() {
         chargeForRows();
         rehearsal.await(load(1_000));
+        until(() -> ledger().interim().isPresent());
+        cluster.log.replay(new Entry(
+                cluster.log.term(), new Step.BeginLoadRound(ledger().interim().orElseThrow().from(), 60_000)));
         until(() -> ledger().loadRound().isPresent());
+    }
+
+    private void addAViewThatRenumbers() {
+        var view = new SourceFile("more.sql", """
+                CREATE VIEW places AS SELECT place, sum(amount) AS amount
+                FROM (SELECT amount, row_number() OVER (ORDER BY id DESC) AS place FROM orders) placed GROUP BY place;""");
+        rehearsal.await(cluster.operator
+                .offerEdit(List.of(), List.of(view), OPTIONS)
+                .thenCompose(reply -> cluster.operator.follow(reply.migration().orElseThrow())));
     }
 
     private void chargeForRows() {

@@ -13,7 +13,9 @@ import java.util.Map;
  */
 record LoadForecast(long partRows, double busySeconds, Map<StoreId, Long> rowsWritten) {
     private static final double SECONDS_WORTH_A_ROUND = 3;
-    private static final int ROWS_WRITTEN_FOR_EACH = 2;
+
+    /** A few joins and groups write fewer, and cost no more in parts. */
+    private static final int ROWS_WRITTEN_FOR_EACH = 16;
 
     /** Backfills may get only an eighth of the cores. */
     private static final int TIMES_THE_PARTS = 8;
