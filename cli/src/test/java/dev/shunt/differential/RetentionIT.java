@@ -84,6 +84,36 @@ class RetentionIT {
     }
 
     @Test
+    void thePlanCountsTheRowsThatWouldExpire(@TempDir Path folder) throws Exception {
+        try (var cluster = LocalCluster.start(folder, 1);
+                Connection shunt = cluster.connect(0)) {
+            cluster.apply("""
+                    CREATE TABLE few (id INT PRIMARY KEY, day DATE);
+                    CREATE TABLE many (id INT PRIMARY KEY, at TIMESTAMPTZ);
+                    CREATE TABLE young (id INT PRIMARY KEY, at TIMESTAMP);
+                    CREATE TABLE empty (id INT PRIMARY KEY, at TIMESTAMP);""");
+            Postgres.execute(shunt, """
+                    INSERT INTO few VALUES (1, current_date - 9), (2, current_date - 7), (3, current_date), (4, NULL);
+                    INSERT INTO many SELECT n, now() - n * INTERVAL '1 day' / 20000 FROM generate_series(1, 200000) n;
+                    INSERT INTO young SELECT n, now() FROM generate_series(1, 50000) n; FLUSH""");
+            String graph = """
+                    CREATE TABLE few (id INT PRIMARY KEY, note TEXT, day TIMESTAMP) WITH (retention = '5 days', retention_column = day);
+                    CREATE TABLE many (id INT PRIMARY KEY, at TIMESTAMPTZ) %1$s;
+                    CREATE TABLE young (id INT PRIMARY KEY, at TIMESTAMP) %1$s;
+                    CREATE TABLE empty (id INT PRIMARY KEY, at TIMESTAMP) %1$s;""".formatted("WITH (retention = '7 days', retention_column = at)");
+
+            assertThat(cluster.shunt("plan", cluster.graph(graph).toString(), "--allow-data-loss")
+                            .out()
+                            .replaceAll("\\s+", " "))
+                    .contains(
+                            "Today that is 2 of its 4 rows.",
+                            "Today that is 0 of its 0 rows.",
+                            "A sample found none among its 50,000 rows")
+                    .containsPattern("Today that is about (5[5-9]|6[0-5]),000 of its 200,000 rows");
+        }
+    }
+
+    @Test
     void nothingExpiresAfterARestoreUntilThatIsConfirmed(@TempDir Path folder) throws Exception {
         String backup = folder.resolve("backup").toString();
         String rows;

@@ -13,6 +13,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.WholeGroupReads;
 import dev.shunt.planner.tables.PeriodChanges;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** Whether a requested change may start. */
@@ -41,17 +42,19 @@ sealed interface Admission {
                 : this;
     }
 
-    default PlanReply reply(Journal journal) {
+    /** @param expiring as {@link PeriodChanges#inWords} takes its counts */
+    default PlanReply reply(Journal journal, Map<String, String> expiring) {
         return switch (this) {
             case Refused(Problem problem) ->
                 PlanReply.of(problem, journal.live().number());
             case Admitted(PlannedChange planned, Forecast forecast) ->
-                reply(journal, planned, Optional.of(forecast.estimate()));
-            case MustWait(PlannedChange planned, var _) -> reply(journal, planned, Optional.empty());
+                reply(journal, planned, Optional.of(forecast.estimate()), expiring);
+            case MustWait(PlannedChange planned, var _) -> reply(journal, planned, Optional.empty(), expiring);
         };
     }
 
-    private static PlanReply reply(Journal journal, PlannedChange planned, Optional<Estimate> estimate) {
+    private static PlanReply reply(
+            Journal journal, PlannedChange planned, Optional<Estimate> estimate, Map<String, String> expiring) {
         GraphVersion live = journal.live();
         return new PlanReply(
                 Optional.empty(),
@@ -68,7 +71,7 @@ sealed interface Admission {
                                         live.catalog(), planned.plan().next().catalog())
                                 .inWords())
                         .withCosts(WholeGroupReads.inWords(planned.plan()))
-                        .withExpiry(PeriodChanges.inWords(live, planned.plan())),
+                        .withExpiry(PeriodChanges.inWords(live, planned.plan(), expiring)),
                 planned.unrehearsed());
     }
 

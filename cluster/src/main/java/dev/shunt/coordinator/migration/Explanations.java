@@ -10,6 +10,7 @@ import dev.shunt.change.Impact;
 import dev.shunt.change.Lineage;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.estimate.Census;
+import dev.shunt.estimate.ExpiringRows;
 import dev.shunt.estimate.Sizes;
 import dev.shunt.impact.GraphComparison;
 import dev.shunt.impact.Outline;
@@ -18,7 +19,9 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Rebase;
+import java.time.Instant;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -46,38 +49,71 @@ public final class Explanations {
 
     public CompletableFuture<PlanReply> plan(PlanRequest request) {
         Journal journal = term.state().journal();
-        return admissions.preview(journal, request).thenApply(admission -> reply(admission, journal, request));
+        return admissions.preview(journal, request).thenCompose(admission -> reply(admission, journal, request));
     }
 
     public CompletableFuture<Explanation> explain(PlanRequest request) {
         Journal journal = term.state().journal();
-        return admissions.preview(journal, request).thenCompose(admission -> {
-            PlanReply reply = reply(admission, journal, request);
-            if (reply.problem().isPresent()) {
-                return CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
-            }
-            return switch (admission) {
-                case Admission.Refused _, Admission.MustWait _ ->
-                    CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
-                case Admission.Admitted admitted ->
-                    impact(journal, admitted.planned().plan())
-                            .thenApply(impact -> new Explanation(
-                                    reply, Optional.of(impact), Optional.of(expectation(journal, reply))));
-            };
-        });
+        return admissions
+                .preview(journal, request)
+                .thenCompose(admission ->
+                        reply(admission, journal, request).thenCompose(reply -> explain(admission, journal, reply)));
     }
 
-    private PlanReply reply(Admission admission, Journal journal, PlanRequest request) {
+    private CompletableFuture<Explanation> explain(Admission admission, Journal journal, PlanReply reply) {
+        if (reply.problem().isPresent()) {
+            return CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
+        }
+        return switch (admission) {
+            case Admission.Refused _, Admission.MustWait _ ->
+                CompletableFuture.completedFuture(Explanation.withoutPlan(reply));
+            case Admission.Admitted admitted ->
+                impact(journal, admitted.planned().plan())
+                        .thenApply(impact ->
+                                new Explanation(reply, Optional.of(impact), Optional.of(expectation(journal, reply))));
+        };
+    }
+
+    private CompletableFuture<PlanReply> reply(Admission admission, Journal journal, PlanRequest request) {
+        CompletableFuture<Map<String, String>> expiring = switch (admission) {
+            case Admission.Refused _ -> CompletableFuture.completedFuture(Map.of());
+            case Admission.Admitted admitted ->
+                countExpiring(journal, admitted.planned().plan());
+            case Admission.MustWait waiting ->
+                countExpiring(journal, waiting.planned().plan());
+        };
+        return expiring.thenApply(counts -> reply(admission, journal, request, counts));
+    }
+
+    /** Without a shard's sample the others could not tell that it has the old rows, so there is then no count. */
+    private CompletableFuture<Map<String, String>> countExpiring(Journal journal, Plan plan) {
+        var rows = new ExpiringRows(journal.live(), plan);
+        if (rows.stores().isEmpty()) {
+            return CompletableFuture.completedFuture(Map.of());
+        }
+        return CompletableFuture.supplyAsync(rows::stores, term.loop())
+                .thenCompose(stores ->
+                        surveyor.survey(stores, ExpiringRows.depth(term.shape().shardCount())))
+                .thenApplyAsync(
+                        survey -> survey.complete()
+                                ? rows.inWords(
+                                        survey.observations().samples(),
+                                        Instant.ofEpochMilli(term.loop().wallMillis()))
+                                : Map.of(),
+                        background);
+    }
+
+    private PlanReply reply(Admission admission, Journal journal, PlanRequest request, Map<String, String> expiring) {
         SourceCopies copies = admission instanceof Admission.Admitted admitted
                 ? admissions.copiesFor(admitted.planned(), journal, request)
                 : SourceCopies.NONE;
         return copies.refusal()
-                .map(why -> new Admission.Refused(new Problem(Problem.Kind.REFUSED, why)).reply(journal))
-                .orElseGet(() -> reply(admission, journal).alsoWaitingFor(copies.blockers()));
+                .map(why -> new Admission.Refused(new Problem(Problem.Kind.REFUSED, why)).reply(journal, expiring))
+                .orElseGet(() -> reply(admission, journal, expiring).alsoWaitingFor(copies.blockers()));
     }
 
-    private PlanReply reply(Admission admission, Journal journal) {
-        PlanReply reply = admission.reply(journal);
+    private PlanReply reply(Admission admission, Journal journal, Map<String, String> expiring) {
+        PlanReply reply = admission.reply(journal, expiring);
         return admission instanceof Admission.Admitted admitted
                 ? reply.withSinks(new SinkEffects(
                                 new DeclarationPlanning(term)

@@ -43,6 +43,11 @@ public final class PeriodChanges {
 
     /** Warnings for a plan from this version. */
     public static List<String> inWords(GraphVersion live, Plan plan) {
+        return inWords(live, plan, Map.of());
+    }
+
+    /** @param counts by table, a sentence on how many rows it loses */
+    public static List<String> inWords(GraphVersion live, Plan plan, Map<String, String> counts) {
         GraphVersion next = plan.next();
         var sentences = new ArrayList<String>();
         new TreeMap<>(next.catalog().tables())
@@ -50,7 +55,8 @@ public final class PeriodChanges {
                     Optional<Writable> before = live.catalog().counterpartOf(table);
                     List<String> views = viewsOver(name, next);
                     if (before.flatMap(old -> lossBetween(old, table)).isPresent() || takesFromOthers(name, plan)) {
-                        sentences.add(lossIn(table.definition(), views));
+                        sentences.add(lossIn(table.definition(), views)
+                                + (counts.containsKey(name) ? " " + counts.get(name) : ""));
                     }
                     before.flatMap(old -> old.definition().expiry()).ifPresent(earlier -> {
                         List<String> lacking = Stream.concat(
