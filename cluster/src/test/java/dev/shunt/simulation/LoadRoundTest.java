@@ -96,7 +96,7 @@ class LoadRoundTest implements Observer {
         }
         chargeForRows();
         rehearsal.await(load(1_000));
-        awaitItsEnd();
+        until(() -> !ledger().hasUnpublishedLargeLoad());
 
         assertThat(steps).filteredOn(Step.BeginLoadRound.class::isInstance).hasSize(renumbers ? 1 : 0);
     }
@@ -106,7 +106,7 @@ class LoadRoundTest implements Observer {
         start(Setup.steady());
         addAViewThatRenumbers();
         rehearsal.await(load(1_000));
-        awaitItsEnd();
+        until(() -> !ledger().hasUnpublishedLargeLoad());
 
         assertThat(steps).anyMatch(Step.AdvanceLoad.class::isInstance).noneMatch(Step.BeginLoadRound.class::isInstance);
     }
@@ -117,7 +117,7 @@ class LoadRoundTest implements Observer {
         addAViewThatRenumbers();
         chargeForRows();
         rehearsal.await(load(1_000));
-        awaitItsEnd();
+        until(() -> !ledger().hasUnpublishedLargeLoad());
 
         assertThat(steps).noneMatch(Step.BeginLoadRound.class::isInstance);
     }
@@ -279,6 +279,7 @@ class LoadRoundTest implements Observer {
         until(() -> ledger().loadRound().isPresent());
     }
 
+    /** The model lacks it, so nothing may be read afterwards. */
     private void addAViewThatRenumbers() {
         var view = new SourceFile("more.sql", """
                 CREATE VIEW places AS SELECT place, sum(amount) AS amount
