@@ -1,12 +1,10 @@
 package dev.shunt.simulation;
 
-import dev.shunt.algebra.SourceFile;
-import org.junit.jupiter.params.provider.ValueSource;
-import dev.shunt.ledger.Entry;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Blocker;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
@@ -16,6 +14,7 @@ import dev.shunt.database.Database.Outcome;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.engine.guard.StoreFailure;
+import dev.shunt.ledger.Entry;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.ledger.LoadRound;
 import dev.shunt.ledger.Step;
@@ -40,6 +39,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The stores below a costly large load catch up with it at once. The audit judges each read against the model. */
 class LoadRoundTest implements Observer {
@@ -94,7 +94,7 @@ class LoadRoundTest implements Observer {
         if (renumbers) {
             addAViewThatRenumbers();
         }
-        chargeForRows();
+        chargeForRows(ofMillis(200));
         rehearsal.await(load(1_000));
         until(() -> !ledger().hasUnpublishedLargeLoad());
 
@@ -115,7 +115,7 @@ class LoadRoundTest implements Observer {
     void norHasOneBesideAnOlderRelease() {
         start(Setup.steady().atFeatureLevel(5));
         addAViewThatRenumbers();
-        chargeForRows();
+        chargeForRows(ofMillis(200));
         rehearsal.await(load(1_000));
         until(() -> !ledger().hasUnpublishedLargeLoad());
 
@@ -271,11 +271,12 @@ class LoadRoundTest implements Observer {
     }
 
     private void beginARound() {
-        chargeForRows();
+        chargeForRows(ofMillis(50));
         rehearsal.await(load(1_000));
         until(() -> ledger().interim().isPresent());
         cluster.log.replay(new Entry(
-                cluster.log.term(), new Step.BeginLoadRound(ledger().interim().orElseThrow().from(), 60_000)));
+                cluster.log.term(),
+                new Step.BeginLoadRound(ledger().interim().orElseThrow().from(), 60_000)));
         until(() -> ledger().loadRound().isPresent());
     }
 
@@ -289,10 +290,9 @@ class LoadRoundTest implements Observer {
                 .thenCompose(reply -> cluster.operator.follow(reply.migration().orElseThrow())));
     }
 
-    private void chargeForRows() {
-        cluster.network.chargeWork(epoch -> ofMillis(50)
-                .multipliedBy(
-                        epoch.writes().stream().mapToLong(Portion::filedRows).sum()));
+    private void chargeForRows(Duration each) {
+        cluster.network.chargeWork(epoch -> each.multipliedBy(
+                epoch.writes().stream().mapToLong(Portion::filedRows).sum()));
     }
 
     private CompletableFuture<Outcome> load(int firstKey) {
