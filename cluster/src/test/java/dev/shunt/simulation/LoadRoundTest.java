@@ -283,8 +283,8 @@ class LoadRoundTest implements Observer {
     /** The model lacks it, so nothing may be read afterwards. */
     private void addAViewThatRenumbers() {
         var view = new SourceFile("more.sql", """
-                CREATE VIEW places AS SELECT place, sum(amount) AS amount
-                FROM (SELECT amount, row_number() OVER (ORDER BY id DESC) AS place FROM orders) placed GROUP BY place;""");
+                CREATE VIEW places AS SELECT place / 2 AS pair, sum(amount) AS amount
+                FROM (SELECT amount, row_number() OVER (ORDER BY id DESC) AS place FROM orders) placed GROUP BY 1;""");
         rehearsal.await(cluster.operator
                 .offerEdit(List.of(), List.of(view), OPTIONS)
                 .thenCompose(reply -> cluster.operator.follow(reply.migration().orElseThrow())));
