@@ -41,8 +41,32 @@ After that, or if a disk runs short or a backfill fails, the stores that are lef
   And a round is elastic work, which parts are not. In the promise check's `mixture`, at a load of 170 on 32 cores, it then had an eighth of the cores and lost its ranges to one failover after another.
 - The first part has 500 rows, and its time is mostly fixed cost. Judged by that, nearly every load on crowded cores was long. A part now counts from a quarter of a second.
 
-FIGURES
+## Figures
+1.9M events of 100,000 users, of whom the busiest has 41,000, below the eleven views of the first user's graph that read only events. That is more skew than in the run of 31 s.
+Three nodes of 1.5 GB shared three cores, on a machine with a load of 50 to 110, so go by the processor time, which includes the compilers'. Each cell is one run.
+
+| | In parts | With a round |
+|---|--:|--:|
+| Deleting 133,000 just after a restart: until all is fresh, s | 89 | 29, 29, 31 |
+| Its processor time, s | 252 | 86, 84, 91 |
+| Another table's worst lag, s | 2.8 | 3.0, 3.0, 3.2 |
+| The next 133,000: s; processor s | not run | 14, 16; 42, 47 |
+| And the next, with warm nodes | not run | 10; 29 |
+
+So the target of 5 s was not shown. The 29 s of processor time would need six free cores, and no quiet machine was at hand. `verify` found ten views right afterwards, and lacked the memory for the eleventh.
+
+## What was run
+- `LoadRoundTest`, and a storm in which rounds begin at random moments, with crashes, migrations, holds, heavy writes and subscribers: 500 new seeds, of which 369 had a round.
+- The promise check on seed 69117, at a load of 125 to 170, while two rows below for each were enough for a round. All answers were right.
+
+| Scenario | Rounds | Result |
+|---|--:|---|
+| `large`, `large_faults` | 11, 8 | Held |
+| `mixture` | 2 | Two changes did not end in 240 s. They queued for a round that four faults kept from ending, and then stood at 99% behind the next load, whose parts their views took |
+| `heavy` | 0 | A writer waited 12.6 s, and a view that was behind stood still for 49 s. It has no large load |
 
 ## What stands in the way
 - **A view that a migration uses still takes every part,** and so does the migration's own state. Both would need the round to reach into hidden stores, whose inputs have fills.
+- **Only rows written count.** Appending 500,000 events below sessions writes few, but each part reads the same partitions of the window again. It takes 92 to 120 s of processor time in parts, and took 33 and 49 in a round,
+  while the threshold was two. Epochs do not report the stored rows that they read.
 - A difference that is most of a view costs twice its rebuild, as the old rows are read and retracted too.
