@@ -35,6 +35,7 @@ class ReflectionIT {
             CREATE MATERIALIZED VIEW marts.ahead (name, total) AS SELECT shop, amount FROM totals JOIN marts.targets USING (shop) WHERE amount > goal;
             CREATE MATERIALIZED VIEW a_last AS WITH sales AS (TABLE public.sales) SELECT max(id) AS id FROM sales, marts.ahead, log -- the end
               WITH DATA;
+            CREATE MATERIALIZED VIEW by_key AS SELECT id, shop, count(*) AS n FROM sales GROUP BY id;
             CREATE INDEX totals_by_amount ON totals (amount);
             COMMENT ON MATERIALIZED VIEW totals IS 'Takings by shop';
             COMMENT ON TABLE sales IS 'Each sale''s row';
@@ -121,6 +122,12 @@ class ReflectionIT {
         assertThat(Postgres.query(shunt, query))
                 .isNotEmpty()
                 .containsExactlyInAnyOrderElementsOf(Postgres.query(postgres, query));
+    }
+
+    @Test
+    void aNewerPsqlShowsComments() {
+        assertThat(run(System.getenv("PG18_BIN") + "/psql", "--no-psqlrc", "--command", "\\d+ sales", cluster.url()))
+                .contains("Where", "sales_by_shop");
     }
 
     @Test

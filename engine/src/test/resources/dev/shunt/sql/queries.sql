@@ -260,3 +260,4 @@ SELECT to_char(sum(n), '9G999D9PR'), format('%-6s|', f), count(*) FROM t GROUP B
 SELECT f, percentile_cont(ARRAY[0.75, NULL, 0.25]) WITHIN GROUP (ORDER BY n), percentile_disc(ARRAY[0, 0.5, 1]) WITHIN GROUP (ORDER BY s DESC) FILTER (WHERE id > 2) FROM t GROUP BY f
 SELECT percentile_cont('{}'::float8[]) WITHIN GROUP (ORDER BY a), percentile_disc(NULL::float8[]) WITHIN GROUP (ORDER BY a), percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY a * INTERVAL '1 day') FROM t
 SELECT percentile_cont(ARRAY[0.5]) WITHIN GROUP (ORDER BY a), percentile_disc('{}'::float8[]) WITHIN GROUP (ORDER BY a) FROM e
+SELECT to_json(z), to_jsonb(y) FROM t z (one, two), (SELECT id, a FROM u) y (three) WHERE one = three

@@ -88,7 +88,7 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_constraint" AS
   SELECT key_oid AS oid, name || '_pkey' AS conname, n.oid AS connamespace, 'p' AS contype, false AS condeferrable,
     false AS condeferred, true AS convalidated, r.oid AS conrelid, key_oid AS conindid, 0 AS conparentid, 0 AS confrelid,
     ' ' AS confupdtype, ' ' AS confdeltype, string_to_array(key_positions, ',')::smallint[] AS conkey, NULL::smallint[] AS confkey,
-    ' ' AS confmatchtype, true AS conislocal, 0 AS contypid, 2606 AS tableoid
+    ' ' AS confmatchtype, true AS conislocal, 0 AS coninhcount, true AS connoinherit, 0 AS contypid, 2606 AS tableoid
   FROM shunt.relations r JOIN pg_catalog.pg_namespace n ON nspname = schema
   WHERE key_oid IS NOT NULL;
 
@@ -135,16 +135,17 @@ CREATE MATERIALIZED VIEW "pg_catalog.pg_extension" AS
   SELECT 2204::bigint AS oid, 'shunt' AS extname, 10 AS extowner, 11 AS extnamespace, false AS extrelocatable,
     '1.0' AS extversion, NULL::bigint[] AS extconfig, NULL::text[] AS extcondition, 3079 AS tableoid;
 
--- There are no rules, so a view itself depends on what it reads.
+-- There are no rules, so a view itself depends on what it reads. One that groups may rely on their primary keys too.
 CREATE MATERIALIZED VIEW "pg_catalog.pg_depend" AS
   SELECT classid::bigint, objid, 0 AS objsubid, refclassid::bigint, refobjid::bigint, 0 AS refobjsubid, deptype
   FROM (SELECT 2615, oid, 3079, 2204, 'e' FROM pg_catalog.pg_namespace WHERE nspname IN ('shunt', 'held')
         UNION ALL
         SELECT 1259, oid, 3079, 2204, 'e' FROM shunt.relations WHERE schema IN ('shunt', 'held')
         UNION ALL
-        SELECT 1259, reader.oid, 1259, source.oid, 'n'
-        FROM shunt.queries q CROSS JOIN unnest(inputs) AS input
-        JOIN shunt.relations reader ON reader.live_name = q.name JOIN shunt.relations source ON source.live_name = input)
+        SELECT 1259, reader.oid, catalog, CASE catalog WHEN 1259 THEN source.oid ELSE source.key_oid END, 'n'
+        FROM shunt.queries q CROSS JOIN unnest(inputs) AS input CROSS JOIN (VALUES (1259), (2606)) AS catalogs (catalog)
+        JOIN shunt.relations reader ON reader.live_name = q.name JOIN shunt.relations source ON source.live_name = input
+        WHERE catalog = 1259 OR (source.key_oid IS NOT NULL AND query ILIKE '%group%'))
     AS dependencies (classid, objid, refclassid, refobjid, deptype);
 
 -- Catalogs of what Shunt does not have. These need columns, as clients read them through outer joins. EmptyCatalogs has the rest.

@@ -98,7 +98,7 @@ public final class FromBinder {
         List<Integer> key =
                 schema.table(name.text()).map(TableDefinition::primaryKey).orElse(List.of());
         Optional<String> unaliased = table.alias().isEmpty() ? Optional.of(name.text()) : Optional.empty();
-        return aliased(new BoundQuery(name.offset(), scan, names), alias, unaliased, key);
+        return aliased(new BoundQuery(name.offset(), scan, names), alias, unaliased, key, names);
     }
 
     private boolean isCommonTable(From.Table table) {
@@ -172,10 +172,16 @@ public final class FromBinder {
     }
 
     private static FromClause aliased(BoundQuery query, From.Alias alias) {
-        return aliased(query, alias, Optional.empty(), List.of());
+        return aliased(
+                query,
+                alias,
+                Optional.empty(),
+                List.of(),
+                query.renamed(alias.columns()).names());
     }
 
-    private static FromClause aliased(BoundQuery query, From.Alias alias, Optional<String> table, List<Integer> key) {
+    private static FromClause aliased(
+            BoundQuery query, From.Alias alias, Optional<String> table, List<Integer> key, List<String> rowNames) {
         List<Expression> columns = Relations.columns(query.relation());
         List<Entry> entries = Namespace.entries(query.renamed(alias.columns()).names(), columns);
         return new FromClause(
@@ -184,7 +190,8 @@ public final class FromBinder {
                         alias.name(),
                         table,
                         entries,
-                        key.stream().map(columns::get).toList()),
+                        key.stream().map(columns::get).toList(),
+                        rowNames),
                 query.ordered());
     }
 }

@@ -29,6 +29,7 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
      * @param table the whole name of the table or view, if it is one and has no alias. Only then can a schema qualify it
      * @param key its primary key, if it has one
      * @param scalar whether it is a function whose name stands for its only column
+     * @param rowNames its columns' names in a whole row. A table's and a view's are its own, whatever the alias says
      * @param optional whether an outer join may have no row of it
      */
     public record Range(
@@ -37,14 +38,17 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
             List<Entry> columns,
             List<Expression> key,
             boolean scalar,
+            List<String> rowNames,
             boolean optional) {}
 
-    static Namespace of(Name name, Optional<String> table, List<Entry> columns, List<Expression> key) {
-        return new Namespace(columns, List.of(new Range(name, table, columns, key, false, false)));
+    static Namespace of(
+            Name name, Optional<String> table, List<Entry> columns, List<Expression> key, List<String> rowNames) {
+        return new Namespace(columns, List.of(new Range(name, table, columns, key, false, rowNames, false)));
     }
 
     static Namespace ofScalar(Name name, List<Entry> column) {
-        return new Namespace(column, List.of(new Range(name, Optional.empty(), column, List.of(), true, false)));
+        return new Namespace(
+                column, List.of(new Range(name, Optional.empty(), column, List.of(), true, List.of(), false)));
     }
 
     static List<Entry> entries(List<String> names, List<Expression> values) {
@@ -95,6 +99,7 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
                         shifted(range.columns(), offset),
                         Relations.shift(range.key(), offset),
                         range.scalar(),
+                        range.rowNames(),
                         range.optional()))
                 .toList();
         return new Namespace(shifted(columns, offset), moved);
@@ -111,6 +116,7 @@ public record Namespace(List<Entry> columns, List<Range> ranges) {
                                 range.columns(),
                                 range.key(),
                                 range.scalar(),
+                                range.rowNames(),
                                 range.optional() || mayLack))
                         .toList());
     }

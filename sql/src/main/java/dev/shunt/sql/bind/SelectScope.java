@@ -144,7 +144,12 @@ public final class SelectScope {
             throw SourceError.unsupported(offset, "a whole row of a view or a subquery that an outer join may lack");
         }
         return new WholeRow(
-                borrow(owner, Namespace.shown(range.columns()), offset),
+                borrow(
+                        owner,
+                        Namespace.shown(Namespace.entries(
+                                range.rowNames(),
+                                range.columns().stream().map(Entry::value).toList())),
+                        offset),
                 range.optional()
                         ? Aggregator.isPresent(borrow(owner, range.key().getFirst(), offset))
                         : Expression.TRUE);
