@@ -39,7 +39,8 @@ missing, and now compare the real programs' output on both (`ReflectionIT`). No 
 - **A stand-in for an empty catalog had columns of text**, so a join by its OID failed. Columns that are named as OIDs are now `BIGINT`.
 - **`pg_rewrite` stays empty.** With rules in it, `pg_dump --data-only` would need a real `WITH RECURSIVE`. So views depend on their inputs directly, which
   orders their definitions but not their `REFRESH`.
-- **Comments are read from the live text,** and so need no new format. We did not make them definitions, as grants are, which would have merged them:
-  the ledger replays edits by cutting files into definitions, and nodes of two releases would then cut differently.
+- **Comments are read from the live text,** and so need no new format. They are not definitions, as grants are: the ledger replays edits by cutting files into
+  definitions, and two releases would then cut differently. At first they were not merged either. An independent test (model-run) found that any apply then undid a
+  colleague's comment, and that `revert` went on to the migration before. Now each is an edit by its subject, which is laid over the files after the others (`CommentEdits`).
 
 The dialect still guesses from names whether a `regclass` is a name or an OID. A real type for it would end that.

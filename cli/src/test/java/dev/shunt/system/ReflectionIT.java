@@ -131,16 +131,12 @@ class ReflectionIT {
     }
 
     @Test
-    void anEditOfCommentsAloneIsApplied() throws SQLException {
+    void anEditOfCommentsAloneIsAppliedAndReverted() throws SQLException {
         String comments = "SELECT obj_description('totals'::regclass), col_description('sales'::regclass, 2)";
-        try {
-            cluster.apply(GRAPH.replace("Takings", "Sums") + "COMMENT ON COLUMN public.sales.shop IS NULL");
+        cluster.apply(GRAPH.replace("Takings", "Sums") + "COMMENT ON COLUMN public.sales.shop IS NULL");
+        assertThat(Postgres.query(shunt, comments).toString()).isEqualTo("[[Sums by shop, null]]");
 
-            assertThat(Postgres.query(shunt, comments).toString()).isEqualTo("[[Sums by shop, null]]");
-            assertThat(cluster.shunt("revert", "--yes").err()).contains("changed only comments");
-        } finally {
-            cluster.apply(GRAPH);
-        }
+        assertThat(cluster.shunt("revert", "--yes").exit()).isZero();
         assertThat(Postgres.query(shunt, comments)).isEqualTo(Postgres.query(postgres, comments));
     }
 

@@ -39,7 +39,7 @@ final class Namesakes {
     /** Its keywords and names, or none if it is no view. Constants do not count, as an edit of a seed may replace them all. */
     private static Set<String> wordsOfQuery(Optional<String> definition) {
         String sql = definition
-                .filter(text -> DefinitionParser.parse(text).getFirst() instanceof Definition.View)
+                .filter(text -> DefinitionParser.parse(text).stream().anyMatch(Definition.View.class::isInstance))
                 .orElse("");
         var words = new HashSet<String>();
         var token = new TokenScanner(sql, 0, sql.length());

@@ -42,6 +42,34 @@ class MergeTest {
     }
 
     @Test
+    void aColleaguesCommentStaysThoughTheViewAfterItIsEdited() {
+        String comment = "COMMENT ON TABLE t IS 'bob';\n";
+        Merge merge = tracked(
+                BASE.replace("CREATE MATERIALIZED VIEW b", comment + "CREATE MATERIALIZED VIEW b"),
+                BASE.replace("> 1;", "> 2;"),
+                false);
+
+        assertThat(resultOf(merge)).isEqualTo(BASE.replace("> 1;", "> 2;") + comment);
+        assertThat(merge.kept()).containsExactly("comment on t");
+    }
+
+    @Test
+    void aCommentIsAppliedFromAFolderThatIsBehind() {
+        String comment = "COMMENT ON COLUMN a.v IS 'ann';\n";
+
+        assertThat(resultOf(tracked(BASE + NEW_READER.replace(";", " -- open"), BASE + comment, false)))
+                .isEqualTo(BASE + NEW_READER.replace(";", "; -- open") + comment);
+    }
+
+    @Test
+    void twoCommentsOnOneSubjectAreRefused() {
+        assertThatThrownBy(
+                        () -> tracked(BASE + "COMMENT ON VIEW a IS 'bob'", BASE + "COMMENT ON VIEW a IS 'ann'", false))
+                .isInstanceOf(Refusal.class)
+                .hasMessageContainingAll("comment on a", "bob", "--overwrite");
+    }
+
+    @Test
     void theSameEditTwiceIsNoConflictAndNoChange() {
         assertThat(tracked(BASE + NEW_READER, BASE + NEW_READER, false).edits()).isEmpty();
     }

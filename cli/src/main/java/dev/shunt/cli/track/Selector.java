@@ -4,6 +4,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.cli.input.GraphInput;
 import dev.shunt.merge.GrantSelection;
 import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.sql.parse.Comments;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.DefinitionText;
 import dev.shunt.sql.text.GraphText;
@@ -19,6 +20,7 @@ import java.util.function.Predicate;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Picks tables and views by dbt's common selectors. Spaces make a union, and commas an intersection. */
 public final class Selector {
@@ -36,6 +38,7 @@ public final class Selector {
         this.folder = folder;
         this.edits = edits;
         edits.forEach(edit -> edit.before().ifPresent(text -> paths.put(edit.name(), text.path())));
+        edits.forEach(edit -> edit.after().ifPresent(text -> paths.put(edit.name(), text.path())));
         folder.names()
                 .forEach(name -> paths.put(name, folder.get(name).orElseThrow().path()));
     }
@@ -47,22 +50,29 @@ public final class Selector {
         return new GrantSelection(folder, edits).of(names);
     }
 
-    /** A grant that comes or goes does so with any of its tables and views. */
+    /** A grant that comes or goes does so with any of its tables and views, and a comment with its own. */
     private Set<String> withGrants(Set<String> names) {
         var all = new HashSet<>(names);
         for (DefinitionEdit edit : edits) {
-            WrittenDefinition written = parsed(edit);
-            if (written.isGrant() && written.inputs().stream().anyMatch(names::contains)) {
+            if (ownersOf(edit).anyMatch(names::contains)) {
                 all.add(edit.name());
             }
         }
         return all;
     }
 
-    private static WrittenDefinition parsed(DefinitionEdit edit) {
+    private static Stream<String> ownersOf(DefinitionEdit edit) {
         DefinitionText text = edit.after().or(edit::before).orElseThrow();
-        return WrittenDefinition.allIn(List.of(new SourceFile(text.path(), text.sql())))
-                .getFirst();
+        List<SourceFile> alone = List.of(new SourceFile(text.path(), text.sql()));
+        return Stream.concat(
+                WrittenDefinition.allIn(alone).stream()
+                        .filter(WrittenDefinition::isGrant)
+                        .flatMap(grant -> grant.inputs().stream()),
+                Comments.in(alone).statements().stream().flatMap(comment -> switch (comment.subject()) {
+                    case Comments.OfRelation(String relation) -> Stream.of(relation);
+                    case Comments.OfColumn(String relation, String _) -> Stream.of(relation);
+                    case Comments.OfSchema _ -> Stream.<String>empty();
+                }));
     }
 
     private Set<String> union(List<String> selectors) {

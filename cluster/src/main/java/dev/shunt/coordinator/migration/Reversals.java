@@ -10,7 +10,6 @@ import dev.shunt.change.Phase;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.MigrationHistory.Ended;
 import dev.shunt.merge.PastMigration;
-import dev.shunt.sql.parse.Comments;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import java.util.Collection;
@@ -27,27 +26,18 @@ public final class Reversals {
 
     /** Without a number, they lead back to the version before the live one. */
     public static Undo of(Journal journal, Optional<Long> migration, Collection<SourceSpec> sources) {
-        Optional<MigrationReport> done = migration
+        Optional<MigrationReport> declaredOnly = migration
                 .map(id -> journal.history().find(id).map(Ended::report))
                 .orElseGet(
                         () -> LaterEdits.since(0, journal).reversed().stream().findFirst())
-                .filter(report ->
-                        report.phase() == Phase.DONE && !report.tables().isEmpty());
-        Optional<MigrationReport> declaredOnly =
-                done.filter(report -> report.tables().stream().allMatch(DeclarationEdit::isLineOfOne));
+                .filter(report -> report.phase() == Phase.DONE
+                        && !report.tables().isEmpty()
+                        && report.tables().stream().allMatch(DeclarationEdit::isLineOfOne));
         if (declaredOnly.isPresent()) {
             return Undo.refused(
                     ("Migration %d changed only sources or sinks, which a revert leaves as they are. Nothing was changed."
                                     + " Apply the earlier shunt.toml, or give the number of another migration.")
                             .formatted(declaredOnly.get().id()));
-        }
-        if (done.isPresent()
-                && done.get().tables().stream()
-                        .allMatch(line -> DeclarationEdit.isLineOfOne(line) || Comments.isSubject(line.name()))) {
-            return Undo.refused(
-                    ("Migration %d changed only comments, which a revert leaves as they are. Nothing was changed."
-                                    + " Apply the earlier files, or give the number of another migration.")
-                            .formatted(done.get().id()));
         }
         Undo undo = migration.map(id -> ofMigration(journal, id)).orElseGet(() -> ofLastSwap(journal));
         Undo checked = unlessItOrphansATable(unlessItReopensARestore(undo), journal);

@@ -5,17 +5,19 @@ import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.syntax.Name;
 import dev.shunt.sql.syntax.SourceError;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
-/** What the {@code COMMENT ON} statements of a graph say. They are kept only in its files. Of two on one subject the later counts. */
-public record Comments(Map<Subject, String> texts) {
-    private static final Pattern HINT = Pattern.compile("\\bcomment\\b", Pattern.CASE_INSENSITIVE);
+/** A graph's {@code COMMENT ON} statements. They are kept only in its files. Of two on one subject the later counts. */
+public final class Comments {
+    private static final Pattern HINT = Pattern.compile("comment", Pattern.CASE_INSENSITIVE);
 
     private static final String PREFIX = "comment on ";
 
@@ -28,48 +30,82 @@ public record Comments(Map<Subject, String> texts) {
 
     public record OfColumn(String relation, String column) implements Subject {}
 
+    /** @param says empty for NULL */
+    public record Statement(Subject subject, String says, String path, int offset, String sql) {
+        /** What plans and edits call it. */
+        public String name() {
+            return nameOf(subject);
+        }
+    }
+
+    private final List<Statement> statements = new ArrayList<>();
+    private final Map<String, Statement> counting = new HashMap<>();
+
+    private Comments() {}
+
     public static Comments in(List<SourceFile> files) {
-        var texts = new HashMap<Subject, String>();
+        var comments = new Comments();
         files.stream()
                 .filter(file -> HINT.matcher(file.text()).find())
                 .sorted(Comparator.comparing(SourceFile::path))
-                .forEach(file -> read(file.text(), texts));
-        return new Comments(Map.copyOf(texts));
+                .forEach(comments::read);
+        comments.statements.forEach(statement -> comments.counting.put(statement.name(), statement));
+        return comments;
+    }
+
+    /** Also those that do not count. */
+    public List<Statement> statements() {
+        return Collections.unmodifiableList(statements);
+    }
+
+    public Set<String> names() {
+        return Collections.unmodifiableSet(counting.keySet());
+    }
+
+    public Optional<Statement> named(String name) {
+        return Optional.ofNullable(counting.get(name));
     }
 
     public Optional<String> on(Subject subject) {
-        return Optional.ofNullable(texts.get(subject));
+        return named(nameOf(subject)).map(Statement::says).filter(text -> !text.isEmpty());
     }
 
-    /** The subjects of which the two say different things, in words, and sorted. */
+    /** The names of those that the two write differently, sorted. */
     public List<String> differingFrom(Comments other) {
-        return Stream.concat(texts.keySet().stream(), other.texts.keySet().stream())
-                .filter(subject -> !on(subject).equals(other.on(subject)))
-                .map(subject -> switch (subject) {
-                    case OfSchema(String schema) -> PREFIX + "schema " + schema;
-                    case OfRelation(String relation) -> PREFIX + relation;
-                    case OfColumn(String relation, String column) -> PREFIX + "column " + relation + "." + column;
-                })
+        return Stream.concat(names().stream(), other.names().stream())
+                .filter(name -> !named(name)
+                        .map(Statement::sql)
+                        .equals(other.named(name).map(Statement::sql)))
                 .distinct()
                 .sorted()
                 .toList();
     }
 
-    /** Whether a line of a plan has such a name. */
+    /** Whether a comment could have this name. */
     public static boolean isSubject(String name) {
         return name.startsWith(PREFIX);
     }
 
-    private static void read(String text, Map<Subject, String> texts) {
-        var tokens = new Tokens(text);
+    private static String nameOf(Subject subject) {
+        return PREFIX
+                + switch (subject) {
+                    case OfSchema(String schema) -> "schema " + schema;
+                    case OfRelation(String relation) -> relation;
+                    case OfColumn(String relation, String column) -> "column " + relation + "." + column;
+                };
+    }
+
+    private void read(SourceFile file) {
+        var tokens = new Tokens(file.text());
         while (!tokens.atEnd()) {
+            int start = tokens.offset();
             try {
                 Optional<Subject> subject = tokens.accept("comment", "on") ? subject(tokens) : Optional.empty();
                 if (subject.isPresent() && tokens.accept("is")) {
-                    String said = tokens.sees("null")
+                    String says = tokens.accept("null")
                             ? ""
                             : tokens.next(TokenKind.STRING).text();
-                    texts.compute(subject.get(), (_, _) -> said.isEmpty() ? null : said);
+                    statements.add(new Statement(subject.get(), says, file.path(), start, tokens.textSince(start)));
                 }
             } catch (SourceError _) {
                 // A graph may say anything before IS. What names no subject has no place in the catalog.

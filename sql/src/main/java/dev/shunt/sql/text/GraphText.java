@@ -3,6 +3,7 @@ package dev.shunt.sql.text;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.sql.parse.Comments;
 import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.scan.TokenKind;
 import dev.shunt.sql.scan.TokenScanner;
@@ -22,6 +23,7 @@ import java.util.TreeSet;
 import java.util.function.UnaryOperator;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /** A graph's files, cut into definitions. They are parsed, but need not make a valid graph. */
@@ -34,6 +36,9 @@ public final class GraphText {
     private final Map<SourceFile, List<WrittenDefinition>> parsed = new HashMap<>();
     private final Map<String, DefinitionText> definitions = new LinkedHashMap<>();
     private final Map<String, WrittenDefinition> statements = new HashMap<>();
+
+    /** Null until they are first needed. Two threads may both read them. */
+    private volatile Comments comments;
 
     /** @throws dev.shunt.value.SqlException for a syntax error, or a name that is defined twice */
     public GraphText(List<SourceFile> files) {
@@ -87,8 +92,18 @@ public final class GraphText {
         return Collections.unmodifiableSet(definitions.keySet());
     }
 
+    /** Also of a {@linkplain CommentEdits comment}. */
     public Optional<DefinitionText> get(String name) {
-        return Optional.ofNullable(definitions.get(name));
+        return Comments.isSubject(name) && !definitions.containsKey(name)
+                ? comments().named(name).map(CommentEdits::textOf)
+                : Optional.ofNullable(definitions.get(name));
+    }
+
+    private Comments comments() {
+        if (comments == null) {
+            comments = Comments.in(files);
+        }
+        return comments;
     }
 
     public Optional<String> sqlOf(String name) {
@@ -104,10 +119,11 @@ public final class GraphText {
         return statements.containsKey(name) && !statements.get(name).isView();
     }
 
-    /** Sorted by name. Moving a statement, or changing the comments around it, is no edit. */
+    /** Sorted by name. Moving a statement, or changing the remarks in the code around it, is no edit. */
     public List<DefinitionEdit> editsTo(GraphText later) {
         var names = new TreeSet<>(names());
         names.addAll(later.names());
+        names.addAll(comments().differingFrom(later.comments()));
         return names.stream()
                 .filter(name -> !sqlOf(name).equals(later.sqlOf(name)))
                 .map(name -> new DefinitionEdit(name, get(name), later.get(name)))
@@ -116,7 +132,10 @@ public final class GraphText {
 
     /** The files with each edit's result in place of whatever they define by that name. Other files stay as they are. */
     public List<SourceFile> with(List<DefinitionEdit> edits) {
-        return with(edits, DefinitionParser::withRemarksEnded);
+        Map<Boolean, List<DefinitionEdit>> ofComments =
+                edits.stream().collect(Collectors.partitioningBy(CommentEdits::includes));
+        return CommentEdits.applied(
+                with(ofComments.get(false), DefinitionParser::withRemarksEnded), comments(), ofComments.get(true));
     }
 
     /**
@@ -192,7 +211,7 @@ public final class GraphText {
     }
 
     /** What came before may end in a comment that runs to the end of its line. */
-    private static void append(StringBuilder file, String definition) {
+    static void append(StringBuilder file, String definition) {
         if (!file.isEmpty() && file.charAt(file.length() - 1) != '\n') {
             file.append('\n');
         }

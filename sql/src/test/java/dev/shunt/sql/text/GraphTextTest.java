@@ -4,7 +4,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.algebra.SourceFile;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class GraphTextTest {
@@ -16,6 +21,45 @@ class GraphTextTest {
             CREATE MATERIALIZED VIEW a AS SELECT ';' FROM t;; CREATE MATERIALIZED VIEW b AS SELECT * FROM a -- No semicolon""";
 
     private final GraphText graph = text("all.sql", FILE);
+
+    /** Whatever stands beside a comment, and in whichever file, some of the edits give just their own comments. */
+    @Test
+    void commentsFollowTheirOwnEditsAlone() {
+        var random = new Random(1);
+        for (int round = 0; round < 2000; round++) {
+            var before = new GraphText(randomFiles(random));
+            var after = new GraphText(randomFiles(random));
+            List<DefinitionEdit> taken = before.editsTo(after).stream()
+                    .filter(_ -> random.nextBoolean())
+                    .toList();
+
+            var merged = new GraphText(before.with(taken));
+
+            assertThat(before.editsTo(merged).stream().map(edit -> edit.name() + edit.sqlAfter()))
+                    .as("%s to %s", before.files(), after.files())
+                    .containsExactlyElementsOf(taken.stream()
+                            .map(edit -> edit.name() + edit.sqlAfter())
+                            .toList());
+        }
+    }
+
+    private static List<SourceFile> randomFiles(Random random) {
+        var statements = new ArrayList<String>();
+        for (String name : List.of("a", "b", "c")) {
+            statements.add("CREATE VIEW %s AS SELECT %d".formatted(name, random.nextInt(2)));
+            statements.add("COMMENT ON VIEW %s IS ';%d'".formatted(name, random.nextInt(2)));
+            statements.add("comment on view %s is null".formatted(name));
+        }
+        Collections.shuffle(statements, random);
+        return Stream.of("x.sql", "y.sql")
+                .map(path -> new SourceFile(
+                        path,
+                        Stream.generate(statements::removeLast)
+                                        .limit(random.nextInt(5))
+                                        .collect(Collectors.joining(random.nextBoolean() ? ";\n" : " /* */ ; "))
+                                + List.of("", ";\n", " -- end").get(random.nextInt(3))))
+                .toList();
+    }
 
     @Test
     void aStatementMovesWithItsCommentsAndTheRestOfItsFileStays() {
