@@ -32,7 +32,8 @@ public final class LongValues {
         return Math.max(0, bytes - ORDINARY_BYTES);
     }
 
-    static long heapBytes(Object value) {
+    /** The same with the ordinary. Nothing is encoded for it. */
+    public static long heapBytes(Object value) {
         if (value instanceof String text) {
             return OBJECT_BYTES + text.length();
         }

@@ -68,6 +68,15 @@ final class StackPages {
         return next;
     }
 
+    /** No pages, to be cut anew for other rows. Once they are saved, these are gone. */
+    StackPages replacement(Rows otherRows) {
+        holdAll();
+        var next = new StackPages(otherRows, pass, index, partition);
+        next.holdsAll = true;
+        next.removed.addAll(held.keySet());
+        return next;
+    }
+
     BatchCursor scan(byte[] from, byte[] until, BitSet columns) {
         return BatchCursors.map(
                 rows.scan(new PositionRange(partition, from, until), columns),

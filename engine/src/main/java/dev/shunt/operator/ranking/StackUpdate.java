@@ -16,6 +16,8 @@ import java.util.function.Function;
  * before and after. A call that nothing reads is followed only as far as the pages need it.
  */
 final class StackUpdate extends StagedCursor {
+    private static final int FEW_PAGES = 2;
+
     private final StackedWindows stack;
     private final RankingPass pass;
     private final PageIndex index;
@@ -62,11 +64,12 @@ final class StackUpdate extends StagedCursor {
         var rows = new RecentRows(pass, partition);
         old = new StackPartition(
                 stack, pass, new StackPages(rowsOf(pass.stored(), rows::before), pass, index, partition));
-        if (givesChanges || old.pages.at(firstAdded) != null) {
+        boolean startsOver = !givesChanges && touchesMostPages(firstAdded);
+        if (givesChanges || (!startsOver && old.pages.at(firstAdded) != null)) {
             old.complete(stack.calls, firstAdded);
         }
-        now = new StackPartition(
-                stack, pass, old.pages.successor(rowsOf(pass.stored().plus(pass.added(), pass.work()), rows::after)));
+        StackPages.Rows after = rowsOf(pass.stored().plus(pass.added(), pass.work()), rows::after);
+        now = new StackPartition(stack, pass, startsOver ? old.pages.replacement(after) : old.pages.successor(after));
         if (now.pages.at(firstAdded) == null) {
             now.complete(stack.calls, firstAdded);
             dirty.add(partition, new byte[0]);
@@ -84,6 +87,24 @@ final class StackUpdate extends StagedCursor {
             position = end.length == 0 ? null : firstAdded(end);
         }
         follow(touched);
+    }
+
+    /**
+     * As a patch of scattered rows does. Following each call through those pages reads whole rows many times, where making all anew reads a few
+     * columns. Ordinary writes touch too few for the question to be worth asking.
+     */
+    private boolean touchesMostPages(byte[] firstAdded) {
+        long touched = 0;
+        int pages = 0;
+        for (byte[] position = firstAdded; position != null; pages++) {
+            RowPage page = old.pages.at(position);
+            if (page == null) {
+                return false;
+            }
+            touched += page.size;
+            position = page.isLast() ? null : firstAdded(page.end);
+        }
+        return (pages > FEW_PAGES || touched >= pass.work().sizes().blockRows()) && 2 * touched > pass.stored().storedRowsIn(PositionRange.within(partition), pass.work());
     }
 
     /** Whole rows are wanted around the changes, again and again. A few columns are wanted of all rows, once. */

@@ -2,6 +2,7 @@ package dev.shunt.value.vector;
 
 import dev.shunt.value.Jsonb;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.LongValues;
 import dev.shunt.value.Numerics;
 import dev.shunt.value.RowCodec;
 import java.math.BigDecimal;
@@ -340,7 +341,7 @@ public final class Vectors {
             case BigDecimal numeric -> Numerics.isCompact(numeric) ? 40 : 100 + numeric.precision() / 2;
             case Long _, Double _, Boolean _ -> 24;
             case Jsonb json -> 48L + json.storedLength();
-            default -> 40L + RowCodec.encode(new Object[] {value}).length;
+            default -> 16 + LongValues.heapBytes(value);
         };
     }
 }
