@@ -28,6 +28,8 @@ On five real nodes at 3M rows, changes 04, 05 and 07 take 0.8 s each, with hardl
 | Calls share their partitions' bounds, a read hands on its vectors uncopied, and a sort ranks text only if the keys before it leave ties | From 5% to 3%, 3.5% to under 1%, and 6% to 2% |
 | **A filter on the partition's key changes no neighbours** (`TouchedPartitions`). The estimate took the 2% that go to be scattered, and so to renumber most visits | 02 writes 0.1M rows for 1.5M, and took 1.5 s for 3.2 |
 | **Emptying pages took their number squared.** An empty page was merged with its neighbour, and both were read again | Deleting 40,000 rows of one partition touched 303 rows for each, and now 8. It was 39% of what remained of 02, and hit ordinary `DELETE`s too |
+| **A patch that touches most pages of a partition cuts them anew.** Following each call through them read whole rows many times | From 22% of `mobile-usage` 04 to 13%. It lies in the one step that no other core can help a shard with |
+| Kernels for `AT TIME ZONE`, `date_part` and `at - previous_at IS NULL`. The size of a record is no longer found by encoding it | The last of the three was 4% of `mobile-usage` 06, and that size 32% of a `LAG` that is carried through a join. Their gains were not timed |
 | `TraceWidener` walks beside each run, and hashes nothing | From 14% of 03 to 4% |
 
 Sessions that are live keep their spread, since a fork must have the shape of its origin.

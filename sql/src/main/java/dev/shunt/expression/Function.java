@@ -121,7 +121,9 @@ public enum Function {
             .by(o -> o.unary(value -> Casts.cast(value, o.type(), Zone.UTC)))
             .inBatches(NumberKernels::cast)),
     /** As CAST, in the zone that its second argument names. AT TIME ZONE is one too. */
-    CAST_IN_ZONE(unnamed().by(o -> o.inZone((value, zone) -> Casts.cast(value[0], o.type(), zone)))),
+    CAST_IN_ZONE(unnamed()
+            .by(o -> o.inZone((value, zone) -> Casts.cast(value[0], o.type(), zone)))
+            .inBatches(TimeKernels::castInZone)),
     /** Fits text to the call's length, and fails where CAST would cut it short. */
     ASSIGN(unnamed().by(o -> o.unary(value -> Casts.assign(value, o.type())))),
 
@@ -294,7 +296,7 @@ public enum Function {
     DATE_TRUNC(TimeFunctions.truncate().inBatches(TimeKernels::truncate)),
     /** The field's name, then the value. */
     EXTRACT(TimeFunctions.extract().inBatches(TimeKernels::extract)),
-    DATE_PART(TimeFunctions.datePart()),
+    DATE_PART(TimeFunctions.datePart().inBatches(TimeKernels::datePart)),
     MAKE_DATE(function().takes("int, int, int -> date").by(o -> o.ternary(DateTimes::makeDate))),
     AGE(TimeFunctions.age()),
     TO_CHAR(TimeFunctions.toChar()),

@@ -226,9 +226,13 @@ final class LogicKernels {
     }
 
     static Kernel isNull(KernelOperands o) {
-        Kernel operand = o.get(0);
+        Kernel operand = Objects.requireNonNullElseGet(TimeKernels.presence(o), () -> o.get(0));
         return batch -> {
-            boolean[] nulls = nullsOf(operand.apply(batch), batch.size());
+            Vector value = operand.apply(batch);
+            if (value == null) {
+                return null;
+            }
+            boolean[] nulls = nullsOf(value, batch.size());
             if (nulls == null) {
                 return Vectors.always(false);
             }

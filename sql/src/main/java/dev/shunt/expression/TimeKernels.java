@@ -7,9 +7,13 @@ import dev.shunt.value.CalendarUnit;
 import dev.shunt.value.Gregorian;
 import dev.shunt.value.Interval;
 import dev.shunt.value.LongForm;
+import dev.shunt.value.Timestamp;
 import dev.shunt.value.Type;
+import dev.shunt.value.Zone;
+import dev.shunt.value.ZonedTimestamp;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vector.Longs;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.IntToLongFunction;
 
@@ -17,6 +21,9 @@ import java.util.function.IntToLongFunction;
 final class TimeKernels {
     /** A power of two. Days are remembered by their low bits, so nearly three years of them never collide. */
     private static final int REMEMBERED_DAYS = 1024;
+
+    /** In place of an offset. */
+    private static final int CLOCKS_CHANGE = Integer.MIN_VALUE;
 
     private static final long DAY = Gregorian.MICROS_PER_DAY;
     private static final LongForm SECONDS = LongForm.numeric(6);
@@ -30,17 +37,53 @@ final class TimeKernels {
         if (from == null || to == null || o.call().type().precision() != Type.UNCONSTRAINED) {
             return null;
         }
+        return o.unary(0, (value, size) -> cast(value, to, size));
+    }
+
+    private static Longs cast(Longs value, LongForm to, int size) {
+        long[] values = value.values();
+        if ((value.form() == LongForm.DATE) == (to == LongForm.DATE)) {
+            return inRange(to, values, value.nulls(), size);
+        }
+        var results = new long[size];
+        for (int row = 0; row < size; row++) {
+            results[row] = to == LongForm.DATE ? Math.floorDiv(values[row], DAY) : values[row] * DAY;
+        }
+        return new Longs(to, results, value.nulls());
+    }
+
+    /** Between instants and the dates or times of one zone. Its rules are asked once for each day, but near a change of its clocks. */
+    static Kernel castInZone(KernelOperands o) {
+        LongForm from = formOf(o.kind(0));
+        LongForm to = formOf(o.call().type().kind());
+        Zone zone = o.constant(1) instanceof String name ? Zone.find(name).orElse(null) : null;
+        if (from == null
+                || to == null
+                || (from == LongForm.INSTANT) == (to == LongForm.INSTANT)
+                || zone == null
+                || o.call().type().precision() != Type.UNCONSTRAINED) {
+            return null;
+        }
         return o.unary(0, (value, size) -> {
-            long[] values = value.values();
-            if ((from == LongForm.DATE) == (to == LongForm.DATE)) {
-                return inRange(to, values, value.nulls(), size);
-            }
-            var results = new long[size];
-            for (int row = 0; row < size; row++) {
-                results[row] = to == LongForm.DATE ? Math.floorDiv(values[row], DAY) : values[row] * DAY;
-            }
-            return new Longs(to, results, value.nulls());
+            Longs micros = cast(value, LongForm.TIMESTAMP, size);
+            Longs moved = micros == null ? null : moved(micros, zone, from == LongForm.INSTANT, size);
+            return moved == null ? null : cast(moved, to, size);
         });
+    }
+
+    private static Longs moved(Longs micros, Zone zone, boolean toLocal, int size) {
+        long[] values = micros.values();
+        long[] results = ofDays(micros, size, day -> zone.offsetAllDay(day).orElse(CLOCKS_CHANGE));
+        for (int row = 0; row < size; row++) {
+            if (results[row] != CLOCKS_CHANGE) {
+                results[row] = values[row] + (toLocal ? 1 : -1) * results[row] * Gregorian.MICROS_PER_SECOND;
+            } else if (toLocal) {
+                results[row] = zone.toLocal(new ZonedTimestamp(values[row])).micros();
+            } else {
+                results[row] = zone.toInstant(new Timestamp(values[row])).micros();
+            }
+        }
+        return inRange(LongForm.TIMESTAMP, results, micros.nulls(), size);
     }
 
     private static LongForm formOf(Type.Kind kind) {
@@ -52,7 +95,7 @@ final class TimeKernels {
         };
     }
 
-    private static Vector inRange(LongForm form, long[] values, boolean[] nulls, int size) {
+    private static Longs inRange(LongForm form, long[] values, boolean[] nulls, int size) {
         long unit = form == LongForm.DATE ? 1 : DAY;
         return NumberKernels.areBetween(Gregorian.FIRST_DAY * unit, Gregorian.LAST_DAY * unit, values, size)
                 ? new Longs(form, values, nulls)
@@ -214,24 +257,46 @@ final class TimeKernels {
         });
     }
 
-    /** A function of the second argument's day, computed about once for each day in a batch. */
+    /** The fields that are whole numbers, which a double holds exactly. */
+    static Kernel datePart(KernelOperands o) {
+        return o.count() == 2
+                        && o.kind(1) == Type.Kind.TIMESTAMP
+                        && o.constant(0) instanceof String name
+                        && !name.equals("epoch")
+                        && extract(o) != null
+                ? o.compiler()
+                        .compile(new Call(
+                                Function.CAST,
+                                List.of(new Call(Function.EXTRACT, o.call().arguments(), Type.NUMERIC)),
+                                o.call().type()))
+                : null;
+    }
+
+    /** What is NULL just where an interval is, as in {@code at - previous_at IS NULL}. Null if it is no {@linkplain #duration duration}. */
+    static Kernel presence(KernelOperands o) {
+        return o.kind(0) == Type.Kind.INTERVAL ? duration(o.call().argument(0), o.compiler()) : null;
+    }
+
+    /** A function of the second argument's day. */
     private static Kernel byDay(KernelOperands o, LongForm form, IntToLongFunction ofDay) {
-        return o.unary(1, (value, size) -> {
-            long[] values = value.values();
-            boolean areDays = value.form() == LongForm.DATE;
-            // For each day, a row that had it, counted from one.
-            var earlierRows = new short[Math.min(REMEMBERED_DAYS, Integer.highestOneBit(4 * size + 1))];
-            var days = new int[size];
-            var results = new long[size];
-            for (int row = 0; row < size; row++) {
-                days[row] = (int) (areDays ? values[row] : Math.floorDiv(values[row], DAY));
-                int slot = days[row] & (earlierRows.length - 1);
-                int earlier = earlierRows[slot] - 1;
-                results[row] =
-                        earlier >= 0 && days[earlier] == days[row] ? results[earlier] : ofDay.applyAsLong(days[row]);
-                earlierRows[slot] = (short) (row + 1);
-            }
-            return new Longs(form, results, value.nulls());
-        });
+        return o.unary(1, (value, size) -> new Longs(form, ofDays(value, size, ofDay), value.nulls()));
+    }
+
+    /** It is computed about once for each day in a batch. */
+    private static long[] ofDays(Longs value, int size, IntToLongFunction ofDay) {
+        long[] values = value.values();
+        boolean areDays = value.form() == LongForm.DATE;
+        // For each day, a row that had it, counted from one.
+        var earlierRows = new short[Math.min(REMEMBERED_DAYS, Integer.highestOneBit(4 * size + 1))];
+        var days = new int[size];
+        var results = new long[size];
+        for (int row = 0; row < size; row++) {
+            days[row] = (int) (areDays ? values[row] : Math.floorDiv(values[row], DAY));
+            int slot = days[row] & (earlierRows.length - 1);
+            int earlier = earlierRows[slot] - 1;
+            results[row] = earlier >= 0 && days[earlier] == days[row] ? results[earlier] : ofDay.applyAsLong(days[row]);
+            earlierRows[slot] = (short) (row + 1);
+        }
+        return results;
     }
 }

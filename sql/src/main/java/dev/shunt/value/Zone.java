@@ -1,6 +1,7 @@
 package dev.shunt.value;
 
 import java.time.DateTimeException;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.LocalDateTime;
 import java.time.ZoneId;
@@ -12,6 +13,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Matcher;
@@ -33,6 +35,10 @@ public final class Zone {
     private static final String REGION = ":";
 
     private static final int SECONDS_PER_HOUR = 3600;
+
+    /** More than any two zones are apart. */
+    private static final long DAYS_NEAR = 2;
+
     private static final long HASH_FACTOR = 0x9E3779B97F4A7C15L;
 
     /** Minutes east of Greenwich. An abbreviation never changes with the season. */
@@ -96,7 +102,8 @@ public final class Zone {
         }
     }
 
-    static Optional<Zone> find(String name) {
+    /** Like {@link #named}, but empty where that fails. */
+    public static Optional<Zone> find(String name) {
         String lower = name.toLowerCase(Locale.ROOT);
         if (lower.equals("msk")) {
             return Optional.of(MOSCOW_STANDARD);
@@ -154,6 +161,15 @@ public final class Zone {
     public int offsetAt(ZonedTimestamp instant) {
         return rules.getOffset(Instant.ofEpochSecond(Math.floorDiv(instant.micros(), Gregorian.MICROS_PER_SECOND)))
                 .getTotalSeconds();
+    }
+
+    /** The offset in seconds on a day, by any zone's calendar. Empty if the clocks change near it. */
+    public OptionalInt offsetAllDay(int day) {
+        Instant before = Instant.EPOCH.plus(Duration.ofDays(day - DAYS_NEAR));
+        ZoneOffsetTransition next = rules.nextTransition(before);
+        return next == null || next.getInstant().isAfter(before.plus(Duration.ofDays(2 * DAYS_NEAR + 1)))
+                ? OptionalInt.of(rules.getOffset(before).getTotalSeconds())
+                : OptionalInt.empty();
     }
 
     /** What the clocks here show at that instant. */

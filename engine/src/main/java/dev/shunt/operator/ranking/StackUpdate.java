@@ -104,7 +104,8 @@ final class StackUpdate extends StagedCursor {
             touched += page.size;
             position = page.isLast() ? null : firstAdded(page.end);
         }
-        return (pages > FEW_PAGES || touched >= pass.work().sizes().blockRows()) && 2 * touched > pass.stored().storedRowsIn(PositionRange.within(partition), pass.work());
+        return (pages > FEW_PAGES || touched >= pass.work().sizes().blockRows())
+                && 2 * touched > pass.stored().storedRowsIn(PositionRange.within(partition), pass.work());
     }
 
     /** Whole rows are wanted around the changes, again and again. A few columns are wanted of all rows, once. */

@@ -159,6 +159,25 @@ class VectorEvaluatorTest {
     }
 
     @Test
+    void soDoTimesInZones() {
+        for (String zone : List.of("Europe/Paris", "America/Sao_Paulo", "Pacific/Apia", "asia/kolkata", "UTC+3")) {
+            Stream.of(
+                            "z AT TIME ZONE '?'",
+                            "ts AT TIME ZONE '?'",
+                            "(z AT TIME ZONE '?')::date",
+                            "date_trunc('week', z, '?')",
+                            "(TIMESTAMP '2024-03-31 02:30' + i % 200 * INTERVAL '30 minutes') AT TIME ZONE '?'",
+                            "(TIMESTAMP '2011-12-30 00:00' + i % 200 * INTERVAL '30 minutes') AT TIME ZONE '?'",
+                            "(TIMESTAMPTZ '2024-10-27 01:00Z' + i % 200 * INTERVAL '30 minutes') AT TIME ZONE '?'")
+                    .forEach(call -> compare(call.replace("?", zone), 150));
+        }
+        Stream.of("hour", "minute", "second", "dow", "week", "year", "doy", "epoch", "julian", "century")
+                .forEach(field -> compare("date_part('%s', ts)".formatted(field), 150));
+        Stream.of("ts - d::timestamp IS NULL", "z - d::timestamptz IS NULL", "l * INTERVAL '2 days' IS NULL")
+                .forEach(sql -> compare(sql, 300));
+    }
+
+    @Test
     void soDoFunctionsOfDoublesAndThoseThatMakeKeys() {
         Stream.of("sqrt", "trunc", "round", "ceil", "floor", "abs", "sign", "exp", "ln", "sin", "asin")
                 .flatMap(name -> Stream.of(name + "(f)", name + "(j::float8 / 2)"))
