@@ -64,6 +64,9 @@ public final class Blueprint implements LayoutContext {
 
     private final Map<Identity, List<Tap>> taps = new HashMap<>();
     private final Set<Instance> shownJoined = new HashSet<>();
+    /** The groups of which a view shows a percentile. */
+    private final Set<Identity> withPercentiles = new HashSet<>();
+
     private final TermTracer tracer = new TermTracer();
     private int placeholders;
     private String currentView = "";
@@ -194,6 +197,10 @@ public final class Blueprint implements LayoutContext {
     public List<Edge> read(String view, NormalRelation block) {
         turnTo(view);
         noteShown(block.rows());
+        Terms.leaves(block.columns()).stream()
+                .filter(leaf -> leaf.attribute() instanceof Attribute.Measure measure
+                        && measure.percentile().isPresent())
+                .forEach(leaf -> withPercentiles.add(leaf.instance().atom().id()));
         return taps(block.rows(), block.columns()).stream()
                 .map(tap -> tap.edge(block.columns()))
                 .toList();
@@ -452,7 +459,12 @@ public final class Blueprint implements LayoutContext {
     public GroupKey keyOf(Atom.Group group) {
         return groupKeys.computeIfAbsent(
                 group.id(),
-                _ -> precedent.keyOf(group).orElseGet(() -> liveOrders().arranged(group)));
+                _ -> precedent.keyOf(group).orElseGet(() -> liveOrders().arranged(group, specialKeyOf(group))));
+    }
+
+    private Optional<GroupKey> specialKeyOf(Atom.Group group) {
+        return GroupKey.ofSessions(group)
+                .or(() -> withPercentiles.contains(group.id()) ? GroupKey.ofPercentiles(group) : Optional.empty());
     }
 
     RowDesign addIndex(IndexRequest request, List<Tap> inputs) {

@@ -32,6 +32,19 @@ public record GroupKey(List<Term> terms, int partitionWidth) {
     }
 
     /**
+     * A percentile keeps all its group's values. A text is mostly one of a few categories, so the days of each would put them all on a few
+     * shards. Empty unless the things are such, and there is a period to spread them further.
+     */
+    static Optional<GroupKey> ofPercentiles(Atom.Group group) {
+        GroupKey usual = choose(group.keys());
+        return usual.partitionWidth < usual.terms.size()
+                        && usual.terms.subList(0, usual.partitionWidth).stream()
+                                .noneMatch(key -> key.type().kind().integral())
+                ? Optional.of(new GroupKey(usual.terms, usual.terms.size()))
+                : Optional.empty();
+    }
+
+    /**
      * Groups by a window's partition and by one of its results, as sessions are, lie on the shard of that partition. Their rows then cross no
      * network, and a join to the sessions' owner, or to a sum of them by owner, needs no copies. The window has that skew already.
      */

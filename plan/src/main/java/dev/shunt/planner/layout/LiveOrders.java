@@ -80,11 +80,10 @@ final class LiveOrders {
                         .or(() -> asStoredElsewhere(wanted)));
     }
 
-    /** The same for the keys of groups. Sessions that are spread by their whole key stay so, as they could not be patched otherwise. */
-    GroupKey arranged(Atom.Group group) {
+    /** The same for the keys of groups. They get a {@code special} one only if they are new or have its spread, as they could not be patched otherwise. */
+    GroupKey arranged(Atom.Group group, Optional<GroupKey> special) {
         record Paired(Arrangement keys, int partitionWidth) {}
-        Optional<GroupKey> ofSessions = GroupKey.ofSessions(group);
-        GroupKey usual = ofSessions.orElseGet(() -> GroupKey.choose(group.keys()));
+        GroupKey usual = special.orElseGet(() -> GroupKey.choose(group.keys()));
         if (group.keys().size() < 2 || live.groups().isEmpty()) {
             return usual;
         }
@@ -98,7 +97,7 @@ final class LiveOrders {
                 .min(Comparator.comparingDouble(each -> -each.keys.similarity))
                 .map(nearest -> {
                     List<Term> terms = inPlaces(usual.terms(), Optional.of(nearest.keys));
-                    return ofSessions.isPresent() && nearest.partitionWidth == usual.partitionWidth()
+                    return special.isPresent() && nearest.partitionWidth == usual.partitionWidth()
                             ? new GroupKey(terms, nearest.partitionWidth)
                             : GroupKey.choose(terms);
                 })
