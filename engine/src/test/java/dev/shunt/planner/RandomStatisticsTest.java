@@ -22,7 +22,7 @@ class RandomStatisticsTest {
     private static final List<String> NUMBERS = List.of("id", "id * 37 % 101", "id % 40", "a", "n", "f", "id / 7.0");
     private static final List<String> OTHERS = List.of("s", "s || id", "ts", "d", "p");
     private static final List<String> FRACTIONS = List.of("0", "0.01", "0.25", "0.5", "0.5", "0.9", "0.999", "1");
-    private static final List<String> KEYS = List.of("", "p", "id % 3", "p, id % 7", "id / 50", "a");
+    private static final List<String> KEYS = List.of("", "p", "id % 3", "p, id % 7", "id / 50", "a", "p, d");
     private static final List<String> FILTERS = List.of("true", "true", "id > 100", "id % 5 > 0", "a > 3", "id < 250");
     private static final List<String> ROWS =
             List.of("t", "t", "t", "(SELECT * FROM t UNION ALL SELECT * FROM t WHERE p) both_");
