@@ -34,6 +34,22 @@ On five real nodes at 3M rows, changes 04, 05 and 07 take 0.8 s each, with hardl
 
 Sessions that are live keep their spread, since a fork must have the shape of its origin.
 
+## On five nodes
+10M rows and 20,000 changes a second on 32 cores, with 6 s to settle. Three runs of each commit in turn, all with their rate; these are the medians of the time to live, in seconds. DuckDB was not run.
+
+| | 01 | 02 | 03 | 04 | 05 | 06 | 07 | 08 | All, each run | Backfills' core-seconds |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|
+| `storefront`, `7b61362a` | 0.82 | 2.98 | 3.65 | 1.96 | 0.94 | 2.30 | 0.74 | 1.52 | 16.2, 14.9, 14.2 | 99 |
+| With all the above | 0.85 | 1.19 | 3.24 | 1.93 | 0.99 | 1.72 | 0.79 | 1.46 | 12.8, 12.0, 11.9 | 72 |
+| `mobile-usage`, `7b61362a` | 1.64 | 0.91 | 2.28 | 5.78 | 2.49 | 2.86 | 2.05 | 2.01 | 23.2, 19.8, 17.1 | 103 |
+| With all the above | 1.40 | 0.72 | 2.11 | 4.57 | 1.55 | 2.03 | 1.51 | 1.41 | 15.2, 19.1, 14.3 | 84 |
+
+The host of `mobile-usage` was busy: the runs waited 4 to 265 s for their cores, the earlier commit's more, and changes that nothing here touches moved too. So only its core-seconds tell:
+04 fell from 36 to 27, and 06 from 15 to 10. **It is still slower than DuckDB's 10.5 s of earlier runs.**
+
+These runs showed what processor time could not: `storefront` 04 took 1.5 s for 6 core-seconds, as its percentiles by platform and day lay on two shards. Such groups are now spread by
+their period too, unless a key is an integer (`GroupKey.ofPercentiles`). That came after its runs, and was not timed.
+
 ## Wrong guesses
 - **That forks below a window were always too rare.** Forcing them in `mobile-usage` 04, which drops 3% of the records wherever they lie, took 8.3 s against 5.4. A glance has about 250 rows, of which five are
   crawlers', so no sample could tell the two cases apart. The filter's columns can.
@@ -50,3 +66,5 @@ We added twenty views in analysts' idioms to the same graph, one at a time. Fift
 | `DISTINCT ON` the stack's own partition and order | 1.6 | The first rows of whole partitions get a store of their own, for the sake of reads |
 
 A carried column still shuffles every key of its ranking's order, here an `md5` of 32 characters that is computed again. That and its packing are a third of 03.
+
+`mobile-usage` 04 is a chain of about ten stages, and 06 of six. Three of those only bring 3,000 cells to the sessions. Its 05 still builds its window anew.
