@@ -23,7 +23,12 @@ Traces are immutable, so taking an epoch back needs no row: one `put` for each s
 - `SetAsideStores` and `FallBehind` name the generation and the point at which its shards stand, and then leave it running.
   A checkpoint that is being saved may call a migration finished, so the coordinator strikes that out before it logs `FallBehind`.
 
-A generation still ends if a backfill itself fails, if a migration has to begin again, if views must freeze before a transaction of several epochs whose first has been sealed, and below feature level 6.
+A generation still ends if a backfill itself fails, if a migration has to begin again, if views must freeze before a transaction of several epochs whose first has been sealed, if the epoch ends a large load, and below feature level 6.
+
+## A wrong answer: the dataflow stays
+The epoch that ends a large load has no twins, so the shards drop them before its writes. If it was then aborted and split, the first short epoch lay within the load again, and forked new twins from origins that had all but its last part.
+Reads saw that part of the transaction until the load ended. The promise check's `mixture` found it on seed 69117, in six checks at one moment. The storms had missed it, as those with large loads cut epochs after a row or two.
+Such an epoch is now not aborted, and its failure ends the generation (`CostlyLoadTest`). No release had aborts.
 
 ## A find on the way
 The closing round shifted the simulation's timing, and `CostlyLoadTest.smallLoadsOfCostlyRowsDoNotFillTheBacklogTogether` then showed 10.6 s. A small write had waited 5 s for room,

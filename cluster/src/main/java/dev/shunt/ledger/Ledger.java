@@ -214,6 +214,11 @@ public final class Ledger implements LogApplier {
         return transactions.largeLoad().flatMap(LargeLoad::progress);
     }
 
+    /** Whether one has begun by this point, which no checkpoint has passed, and ends after it. */
+    public synchronized boolean isWithinLargeLoad(CommitPoint point) {
+        return transactions.backlog().loadAt(point).isPresent();
+    }
+
     /** Those of the large load. It is the same object for as long as they stay the same. */
     public synchronized Optional<LoadLocks> locks() {
         return transactions.locks();

@@ -33,6 +33,7 @@ import dev.shunt.simulation.disk.SimulatedReplicas;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
 import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
 import dev.shunt.testing.BrokenPromise;
@@ -45,6 +46,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BooleanSupplier;
 import java.util.function.IntFunction;
@@ -814,6 +816,42 @@ class CostlyLoadTest {
         assertThat(ledger().setAside().all())
                 .singleElement()
                 .matches(group -> group.stores().contains(origin));
+    }
+
+    /** That epoch has no twins. The shorter ones that are tried in its place need them again, without the rows that the origins have by then. */
+    @Test
+    void noReadSeesAPartOfALoadThoughTheEpochThatEndsItFails() {
+        cluster.audits.migrations().expectSetAside(SetAside.Cause.HEAVY_WRITE);
+        CommitPoint load = costlyLoad(ALWAYS_LARGE_ROWS / 10);
+        StoreId store =
+                basis.catalog().relations().get("spread").stores().findFirst().orElseThrow();
+        var failed = new AtomicBoolean();
+        world.watch(new Observer() {
+            private boolean endsTheLoad;
+
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.RunEpoch epoch) {
+                    endsTheLoad = epoch.loadKeptFromTwins().isEmpty() && !ledger().hasLargeLoad();
+                }
+            }
+
+            @Override
+            public boolean overwhelms(StoreId applying) {
+                return endsTheLoad && applying.equals(store) && !failed.getAndSet(true);
+            }
+        });
+
+        var reads = new ArrayList<CompletableFuture<?>>();
+        while (!cluster.state().published().point().covers(load)) {
+            var _ = client().write(basis, List.of(put("notes", 1, 1)));
+            reads.add(client().readLatest(true, Duration.ZERO, _ -> true));
+            world.runFor(ofMillis(100));
+        }
+
+        assertThat(failed).isTrue();
+        assertThat(reads).anyMatch(read -> read.state() == Future.State.SUCCESS);
+        await(client().read(true, Duration.ZERO, _ -> true));
     }
 
     @Test

@@ -429,7 +429,10 @@ final class EpochDriver {
         WorkLimit limit = WorkLimit.of(writes.rows(), term.limits().fanOutEntries())
                 .allowing(failures.allowances()
                         .grant(window.untriedBetween(point, end, term.loop().now()), writes.end(), !caughtUp));
-        return term.shape().featureLevel() >= WorkLimit.ABORT_LEVEL ? limit.aborting() : limit;
+        // An abort takes back writes, and not the dataflow. Twins that this epoch drops would be forked again with a
+        // part of their load.
+        boolean dropsTwins = writes.load().isEmpty() && term.ledger().isWithinLargeLoad(point);
+        return term.shape().featureLevel() >= WorkLimit.ABORT_LEVEL && !dropsTwins ? limit.aborting() : limit;
     }
 
     /** Turns to the journal's dataflow, which the next epoch brings to the workers. */
