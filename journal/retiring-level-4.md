@@ -18,7 +18,8 @@ before that computes; or a new one does, and raises the level before all else, w
 **What stays.** The ledger's branches for level 4: the tail of an old log must be replayed by the rules that acknowledged it, or a committed write could turn into a conflict.
 `MendedCalls` stays too, as it finds the stores whose plans are equal and whose rows are not.
 
-**Left.** A cluster that `f18330ba` has raised, or one restored from a backup of `b213ac10`, cannot tell a dropped name from one that is yet to be created.
+A cluster that `f18330ba` has raised, or a backup from before level 6, cannot tell a dropped name from one that is yet to be created either. So the same is done before the raise to level 6, and in such a restore.
+Deleting those grants instead would edit the user's graph, and the next `apply` would bring them back. A node that was drained under level 4 keeps its certificate, as nothing recorded which that was; the manual says how to change the authority.
 
 **Tests.** `SemanticsTest.oneWithoutStoresIsNotReadUntilThen`, `aLogOfTheFirstLevelIsRaisedThoughUpgradesAreHeldAndItsUnknownGranteesCountAsDropped`, and `ReleasedFoldersIT`.
 

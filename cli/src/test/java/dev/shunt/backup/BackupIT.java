@@ -363,6 +363,32 @@ class BackupIT {
     }
 
     @Test
+    void aGranteeWithoutAnAccountCountsAsDroppedOnlyIfTheBackupCannotTell() throws Exception {
+        try (LocalCluster cluster = emptyCluster()) {
+            cluster.apply("CREATE TABLE t (id INT PRIMARY KEY); GRANT SELECT ON t TO ana, ben;");
+            succeed(cluster.shunt("backup", backup()));
+            cluster.apply("-- nothing", "--allow-data-loss", "--allow-mass-drop");
+            succeed(cluster.shunt("restore", backup()));
+            execute(cluster, "CREATE USER ana PASSWORD 'open sesame'");
+
+            Manifest saved = new BackupFolder(Path.of(backup())).check();
+            Backup.Contents all = saved.contents();
+            var earlier = new BackupFolder(folder.resolve("earlier"));
+            earlier.claim();
+            var contents = new Backup.Contents(
+                    all.point(), all.version(), all.graph(), all.tables(), false, all.sources(), all.users());
+            earlier.finish(
+                    new Manifest(saved.format(), "1", 0, contents, saved.slots(), List.of()),
+                    new MigrationApi.History(List.of()));
+            cluster.apply("-- nothing", "--allow-data-loss", "--allow-mass-drop");
+            succeed(cluster.shunt("restore", earlier.absolutePath()));
+
+            assertThatThrownBy(() -> execute(cluster, "CREATE USER ben PASSWORD 'open sesame'"))
+                    .hasMessageContaining("would inherit");
+        }
+    }
+
+    @Test
     void aNameThatIsAUserHereAndARoleInTheBackupIsRefusedAndSoIsTheReverse() throws Exception {
         succeed(original.shunt("backup", backup()));
 

@@ -298,8 +298,13 @@ public final class RestoreRun {
                 cluster.changeUser(new UserApi.ChangeUser(author, change));
             }
         }
-        for (String name : contents.droppedNames().orElse(List.of())) {
+        for (String name : contents.namesToRefuse()) {
             checkNotTakenOver();
+            if (!present.contains(name)) {
+                commentary.accept(
+                        "No user or role can be named \"%s\" until its grants are deleted, as one of that name may have been dropped."
+                                .formatted(name));
+            }
             cluster.changeUser(new UserApi.ChangeUser(
                     author,
                     new UserChange(UserChange.Kind.REMEMBER_DROPPED, name, Optional.empty(), Optional.empty())));

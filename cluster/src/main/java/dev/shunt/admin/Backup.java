@@ -1,12 +1,14 @@
 package dev.shunt.admin;
 
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.security.GrantedNames;
 import dev.shunt.security.Role;
 import dev.shunt.security.Users;
 import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** The requests and replies with which a backup is taken and restored. Its rows travel by COPY, or as a {@link FileBackup}. */
 public interface Backup {
@@ -42,6 +44,7 @@ public interface Backup {
      * @param hasFailingViews whether some row makes a view fail. Only the restore of earlier builds looks at it
      * @param sources each source's declaration and position at the point, in a form that only sources read
      * @param droppedNames as in {@link Users}
+     * @param hasAllDroppedNames absent if the cluster may have had drops that it did not record
      */
     record Contents(
             long point,
@@ -51,7 +54,8 @@ public interface Backup {
             boolean hasFailingViews,
             Map<String, String> sources,
             List<Users.Account> users,
-            @Since(Users.DROPPED_NAMES_LEVEL) Optional<List<String>> droppedNames) {
+            @Since(Users.DROPPED_NAMES_LEVEL) Optional<List<String>> droppedNames,
+            @Since(Users.ALL_DROPPED_NAMES_LEVEL) Optional<Boolean> hasAllDroppedNames) {
         public Contents(
                 long point,
                 long version,
@@ -60,7 +64,18 @@ public interface Backup {
                 boolean hasFailingViews,
                 Map<String, String> sources,
                 List<Users.Account> users) {
-            this(point, version, graph, tables, hasFailingViews, sources, users, Optional.empty());
+            this(point, version, graph, tables, hasFailingViews, sources, users, Optional.empty(), Optional.empty());
+        }
+
+        /** The names that were dropped, or may have been. */
+        public List<String> namesToRefuse() {
+            var saved = new Users(0, users, droppedNames);
+            return (hasAllDroppedNames.orElse(false)
+                            ? saved
+                            : saved.withUnknownAsDropped(
+                                    GrantedNames.in(graph.stream()).collect(Collectors.toSet())))
+                    .droppedNames()
+                    .orElse(List.of());
         }
     }
 

@@ -16,9 +16,11 @@ import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -49,8 +51,10 @@ final class BackupPoints {
 
     private final Supplier<ClusterSnapshot> snapshots;
     private final CoordinatorLink coordinator;
+    private final IntSupplier featureLevel;
 
-    BackupPoints(Supplier<ClusterSnapshot> snapshots, CoordinatorLink coordinator) {
+    BackupPoints(Supplier<ClusterSnapshot> snapshots, CoordinatorLink coordinator, IntSupplier featureLevel) {
+        this.featureLevel = featureLevel;
         this.snapshots = snapshots;
         this.coordinator = coordinator;
     }
@@ -77,6 +81,7 @@ final class BackupPoints {
                 .tables()
                 .forEach((name, table) -> tables.put(name, table.store().id().number()));
         tables.remove(ClockTables.TICKS);
+        boolean hasAllDroppedNames = featureLevel.getAsInt() >= Users.ALL_DROPPED_NAMES_LEVEL;
         Users users = coordinator.ask(ToCoordinator.USERS, null);
         return new Backup.Contents(
                 snapshot.point().position(),
@@ -86,7 +91,8 @@ final class BackupPoints {
                 !snapshot.failures().isEmpty(),
                 sources,
                 users.accounts(),
-                users.droppedNames());
+                users.droppedNames(),
+                Optional.of(true).filter(_ -> hasAllDroppedNames));
     }
 
     private static List<Backup.Part> parts(Frontier frontier, int partsPerNode) {

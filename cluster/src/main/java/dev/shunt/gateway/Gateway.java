@@ -107,7 +107,8 @@ public final class Gateway implements Database, Worker.Readers {
                 this::recentCatalog,
                 maxWriteBytes);
         inspector = new Inspector(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, spill);
-        backups = new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator);
+        backups =
+                new BackupPoints(() -> pin(new FindFrontier(CommitPoint.START, true)), coordinator, this::featureLevel);
         users = new UserCache(coordinator);
         commands = new CommandSender(coordinator, users);
         outages = new Outages(transport, shape);

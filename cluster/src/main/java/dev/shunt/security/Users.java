@@ -28,6 +28,10 @@ public record Users(
         @Since(Users.DROPPED_NAMES_LEVEL) Optional<List<String>> droppedNames,
         @Since(Users.LAST_CHANGES_LEVEL) Optional<List<Long>> lastChanges) {
     public static final int DROPPED_NAMES_LEVEL = 5;
+
+    /** From this level on, no name that was dropped under an earlier one can be missing from those. */
+    public static final int ALL_DROPPED_NAMES_LEVEL = 6;
+
     public static final int LAST_CHANGES_LEVEL = 5;
     public static final String FOUNDER = "shunt";
     public static final Users AT_FIRST = new Users(0, List.of(new Account(FOUNDER, 0, Role.ADMIN, Optional.empty())));

@@ -165,6 +165,24 @@ class SemanticsTest {
         assertThat(cluster.state().users().droppedNames()).contains(List.of("ana"));
     }
 
+    /** It may have been raised to that level by a release that forgot the names of the first. */
+    @Test
+    void theUnknownGranteesOfTheLevelBeforeCountAsDroppedToo() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        String granted = "SELECT amount FROM orders; GRANT SELECT ON extra TO ana, shunt, PUBLIC";
+        addWrongly(granted, granted, rehearsal);
+        rehearsal.world.runFor(Duration.ofSeconds(5));
+        assertThat(cluster.state().users().droppedNames()).isEmpty();
+        cluster.log.replay(
+                new Entry(cluster.log.term(), new Step.Reshape(cluster.shape().atFeatureLevel(5))));
+
+        failOverFrom(OWN, rehearsal);
+
+        assertThat(cluster.shape().featureLevel()).isEqualTo(Format.featureLevel());
+        assertThat(cluster.state().users().droppedNames()).contains(List.of("ana"));
+    }
+
     @Test
     void soIsOneThatWasHeldMeanwhile() {
         var rehearsal = new Rehearsal(1);

@@ -30,7 +30,8 @@ public final class ReleasedBackup {
                 current.hasFailingViews(),
                 current.sources(),
                 current.users(),
-                current.droppedNames());
+                current.droppedNames(),
+                current.hasAllDroppedNames());
     }
 
     private static Backup.Contents converted(Backup.Contents saved, Consumer<String> commentary) {

@@ -3,7 +3,6 @@ package dev.shunt.coordinator.command;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.Import;
 import dev.shunt.ledger.Step;
-import dev.shunt.security.Users;
 import dev.shunt.topology.Format;
 import java.util.concurrent.CompletableFuture;
 
@@ -30,12 +29,10 @@ public final class FirstRaise {
     }
 
     private static Step nextStep(LeaderTerm term) {
-        // The first level kept no dropped names, so any grantee without an account may be one.
-        Users users = term.state().users();
-        Users next = users.withUnknownAsDropped(Grantees.in(term.state().journal()));
-        if (!next.equals(users)) {
-            return new Step.ChangeUsers(next);
-        }
+        return Grantees.countUnknownAsDropped(term.state()).orElseGet(() -> raise(term));
+    }
+
+    private static Step raise(LeaderTerm term) {
         // Only the newest level can withhold the views that the first has planned.
         boolean isNew = term.ledger().semantics().isEmpty();
         return new Step.Reshape(

@@ -2,12 +2,14 @@ package dev.shunt.coordinator.command;
 
 import dev.shunt.algebra.Grant;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.QueuedMigration;
-import dev.shunt.sql.parse.DefinitionParser;
-import dev.shunt.sql.syntax.Definition;
-import dev.shunt.sql.syntax.SourceError;
+import dev.shunt.ledger.Step;
+import dev.shunt.security.GrantedNames;
+import dev.shunt.security.Users;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,31 +23,26 @@ final class Grantees {
                         Stream.of(journal.live()),
                         journal.running().stream().map(running -> running.plan().next()))
                 .flatMap(version -> version.catalog().grants().byName().values().stream());
-        Stream<Grant> queued = journal.queue().entries().stream()
-                .flatMap(entry -> sourcesOf(entry, journal).stream())
-                .map(SourceFile::text)
-                .distinct()
-                .flatMap(Grantees::grantsIn);
-        return Stream.concat(planned, queued)
-                .flatMap(grant -> grant.grantees().stream())
+        Stream<String> queued = GrantedNames.in(
+                journal.queue().entries().stream().flatMap(entry -> sourcesOf(entry, journal).stream()));
+        return Stream.concat(planned.flatMap(grant -> grant.grantees().stream()), queued)
                 .collect(Collectors.toSet());
+    }
+
+    /**
+     * The step that comes before {@link Users#ALL_DROPPED_NAMES_LEVEL}, if one is needed. Until then, any grantee without an account
+     * may be one whose drop was not recorded. A restore has yet to bring its accounts, and sees to its own names.
+     */
+    static Optional<Step> countUnknownAsDropped(ClusterState state) {
+        Users next = state.users().withUnknownAsDropped(in(state.journal()));
+        return next.equals(state.users()) || state.isInRestore()
+                ? Optional.empty()
+                : Optional.of(new Step.ChangeUsers(next));
     }
 
     private static List<SourceFile> sourcesOf(QueuedMigration entry, Journal journal) {
         return entry.submission().revert()
                 ? journal.revertSources().orElse(List.of())
                 : entry.request().sources();
-    }
-
-    private static Stream<Grant> grantsIn(String text) {
-        try {
-            return DefinitionParser.parse(text).stream()
-                    .flatMap(definition -> definition instanceof Definition.Granting granting
-                            ? Stream.of(granting.grant())
-                            : Stream.empty());
-        } catch (SourceError _) {
-            // Such a file never goes live, and must not keep a user from being dropped.
-            return Stream.empty();
-        }
     }
 }

@@ -10,6 +10,7 @@ import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.Step;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.ToWorker;
+import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.Format;
 import java.time.Duration;
@@ -122,6 +123,18 @@ public final class Upgrades {
         }
         if (newest == shape.featureLevel()) {
             return reply(nodes, Optional.empty());
+        }
+        Optional<Step> first = shape.featureLevel() < Users.ALL_DROPPED_NAMES_LEVEL
+                ? Grantees.countUnknownAsDropped(term.state())
+                : Optional.empty();
+        if (first.isPresent()) {
+            return term.append(first.get())
+                    .thenCompose(verdict -> verdict.applied()
+                            ? raise(shape, nodes)
+                            : reply(
+                                    nodes,
+                                    Optional.of(new Problem(
+                                            Problem.Kind.REFUSED, "The users were changed meanwhile. Try again."))));
         }
         return Membership.record(term, shape.atFeatureLevel(newest)).thenCompose(_ -> {
             LOG.info("the cluster's feature level is now {}", newest);
