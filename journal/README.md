@@ -163,6 +163,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A request acts only under a lease](leases-on-requests.md)
 - [Sources and sinks are a part of the migration](declarations-in-migrations.md)
 - [A Debezium source looks at its origin](looking-at-the-origin.md)
+- [Zero dates and moved slots are found before a row lands](zero-dates-and-moved-slots.md)
 - [The facts of the origin's catalog](facts-of-the-origins-catalog.md)
 - [Sources: one source offset, a copy for each table, and a schema parsed once](sources.md)
 - [Avro is read into JSON's trees](avro.md)

@@ -9,7 +9,7 @@ None of these has a test that is expected to fail, but for D3, K49, K54 and a pa
 
 | Bugs | State |
 |---|---|
-| K5 for PostgreSQL, K6, K7's unlogged writes, K8, and I4's bounds | [Found only after the row has landed](what-no-record-tells.md) |
+| K6, K7's unlogged writes, K8, and I4's bounds | [Found only after the row has landed](what-no-record-tells.md) |
 | K11 | Fixed in part. A view [can still be too large to compare](large-view-went-live-uncompared.md). The planner's conditions without a witness [are only argued](../forcing-conditions.md) to be harmless |
 | K54 | Fixed in part. A view that is much like [one that a colleague has created](fresh-checkout-replaced-an-edit.md) equals an edit of it, so we see no further fix |
 | K2 | A window of about a second stays after a client's own timeout. [No design can close it](../leases-on-requests.md) |

@@ -9,7 +9,7 @@
 | X2 | MariaDB logged rows and then `ROLLBACK`, and they landed | The tables that such a transaction wrote are compared first | `DebeziumMariaDbIT.rowsThatAreLoggedAndRolledBackNeverLand` |
 | X3 | Debezium passed over compressed events, so half a transaction landed | The setting is demanded, and such an event for one of its tables stops the source | `aServerThatCompressesItsLogIsNotFollowed`, `noPartLandsOfATransactionThatWasCompressedBetweenTwoLooksAtTheSettings` |
 | X4 | A write that was logged as a statement reached the table through a trigger | Any statement that is not known to write no rows has all tables compared first. The search for tables' names is gone | `DebeziumMySqlIT.norAfterOneThatReachesTheTableThroughATrigger` |
-| R1 | `0000-00-00` landed as `1970-01-01`, as NULL, or as the column's default | Rows with such a value are looked up at the origin before each commit | `aZeroDateDoesNotLandAsTheValueThatIsSentForIt` |
+| R1 | `0000-00-00` landed as `1970-01-01`, as NULL, or as the column's default | [The log's own rows are read](../zero-dates-and-moved-slots.md) | `aZeroDateDoesNotLandAsTheValueThatIsSentForIt` |
 | X7 | A column named `primary`, or `WAIT 5`, stopped the source | Keywords are matched as whole tokens, and MariaDB's options are known | `MySqlDdlTest`; `ordinaryWorkStopsNothing` |
 
 **Options that we did not take.** None of them was measured.
@@ -20,5 +20,4 @@
 - Reading the origin's triggers and views, to spare the comparison. That needs more privileges, and the catalog as it was at the statement.
 - Holding a row with a doubtful date until the stream has caught up with its lookup. NULL dates are common, so each wait would bring new ones, and a busy table would never land.
 
-**Open.** A zero date that is overwritten before the lookup shows until the next change lands. In a table without a key a NULL is not looked up, as that would be a scan for each commit; the comparison finds it.
-Statements that come more often than a comparison takes hold the source up. The cost of the lookups has not been measured.
+**Open.** Statements that come more often than a comparison takes hold the source up.

@@ -7,7 +7,7 @@
 | | How it showed | Now | Test |
 |---|---|---|---|
 | K4 | Rows stayed after `XA ROLLBACK` | Stops before they land | `DebeziumMySqlIT.aTransactionThatIsRolledBackAfterItWasPreparedNeverLands` |
-| K5 | An advanced offset lost changes | MySQL: stops before the next lands. PostgreSQL: found by the comparison | `norAfterATransactionThatTheConnectorHasSkipped`; `DebeziumOriginIT.anOffsetThatIsAdvancedLosesNoRow` |
+| K5 | An advanced offset lost changes | MySQL: stops before the next lands. PostgreSQL: [so it does](../zero-dates-and-moved-slots.md) | `norAfterATransactionThatTheConnectorHasSkipped`; `DebeziumOriginIT.anOffsetThatIsAdvancedLosesNoRow` |
 | K6 | A connector ran with other settings than its file | Found by the comparison | `DebeziumOriginIT.aConnectorThatDiffersFromItsFileReplacesNoNull` |
 | K7 | Writes that were not logged as rows never came | As a statement: stops before the next lands. Unlogged: found by the comparison | `DebeziumMySqlIT.norAfterOneThatIsLoggedAsAStatement`, `aWriteThatIsNotLoggedIsFoundThoughTheServerStaysQuiet` |
 | K8 | The rows of a brief partition stayed | Found by the comparison, if the statistics miss it | `DebeziumOriginIT.aPartitionThatComesAndGoesLeavesNoRow` |

@@ -19,7 +19,8 @@ import org.junit.jupiter.params.provider.CsvSource;
 
 /** Where a real MariaDB and its connector differ from MySQL's. Each case has a table, which begins with the row (1, 'a'). */
 class DebeziumMariaDbIT {
-    private static final List<String> TABLES = List.of("undone", "halved", "packed", "configured", "dated", "ordinary");
+    private static final List<String> TABLES =
+            List.of("undone", "halved", "packed", "configured", "dated", "early", "ordinary");
 
     @TempDir
     private static Path folder;
@@ -88,6 +89,14 @@ class DebeziumMariaDbIT {
         follow("dated");
         there("INSERT INTO dated VALUES (2, 'b', '0000-00-00')");
         stopsUnchanged("dated", "row (2) of dated has other values");
+        assertThat(rig.status("dated").detail()).contains("and one was written at");
+    }
+
+    @Test
+    void norDoesOneOfTheYearZero() {
+        follow("early");
+        there("INSERT INTO early VALUES (2, 'b', '0000-12-31')");
+        stopsUnchanged("early", "and one was written at");
     }
 
     @Test

@@ -84,6 +84,7 @@ class DebeziumMySqlIT {
                 + "CREATE TABLE nulled (id INT PRIMARY KEY, v INT, due DATE);"
                 + "CREATE TABLE defaulted (id INT PRIMARY KEY, v INT, due DATE NOT NULL DEFAULT '2001-02-03');"
                 + "CREATE TABLE undated (id INT PRIMARY KEY, due DATE); CREATE TABLE keyless (id INT, v INT);"
+                + "CREATE TABLE stamped (id INT, v INT, due TIMESTAMP); CREATE TABLE mended (id INT PRIMARY KEY, v INT, due DATE);"
                 + "CREATE TABLE rejecting (id INT, v INT); CREATE TABLE busy (id INT, v INT);";
         there(
                 graph + forEachTable("INSERT INTO %s VALUES (1, 1);")
@@ -100,6 +101,9 @@ class DebeziumMySqlIT {
                 SELECT char(i % 250), concat(elt(i % 3 + 1, 'B', 'a', 'é''?'), i), '2020-01-01 00:00:00.5' + INTERVAL i SECOND, i,
                     i * 1.505, if(i > 50, 's', 'l'), '09:30:00.25', 1999, rand() * pow(10, i % 60 - 30),
                     elt(i % 3, 'null', json_object('at', now(), 'n', json_array(1e10 * rand(), 1.50, ~0, 'é"'))), i % 2, i / 10 FROM s""");
+        there("""
+                ALTER TABLE stamped MODIFY due DATETIME(3); INSERT INTO stamped VALUES (1, 1, NULL);
+                ALTER TABLE mended ADD unfollowed DATE FIRST; INSERT INTO mended (id, v) VALUES (1, 1)""");
         connect.connect(connector, mysql);
         rig = new SourceRig(LocalCluster.start(own, 1));
         rig.cluster.apply(SourceRig.REJECTS + graph.replaceFirst("(rounded .*?, v) INT", "$1 FLOAT8") + """
@@ -259,6 +263,44 @@ class DebeziumMySqlIT {
         there("SET sql_mode = ''; INSERT INTO %s VALUES (3, 3, %s)".formatted(table, zero));
         rig.await(table, State.STOPPED, "row (3) of %s has other values".formatted(table));
         assertThat(rig.query("SELECT * FROM %s WHERE id = 3".formatted(table))).isEmpty();
+    }
+
+    @Test
+    void norAsNullInATableWithoutAKeyThoughItsTransactionIsCompressed() {
+        follow("stamped");
+        there("SET binlog_transaction_compression = ON; INSERT INTO stamped SELECT 2, 2, NULL FROM typed LIMIT 300");
+        rig.awaitRows("SELECT count(*) FROM stamped", "301");
+
+        there("""
+                SET sql_mode = '', binlog_transaction_compression = ON;
+                INSERT INTO stamped SELECT 3, 3, '2020-01-00 10:00' FROM typed LIMIT 300""");
+        rig.await("stamped", State.STOPPED, "and one was written at");
+        assertThat(rig.query("SELECT count(*) FROM stamped")).containsExactly(List.of("301"));
+    }
+
+    /** The connector has sent the zero, and not yet the change that mends it. */
+    @Test
+    void oneThatHasBeenOverwrittenNeverShows() {
+        follow("mended");
+        there("SET sql_mode = ''; INSERT INTO mended VALUES ('0000-00-00', 2, 2, NULL)");
+        rig.awaitRows("SELECT id FROM mended ORDER BY id", "1", "2");
+
+        rig.declare(Map.of());
+        int sent = broker.keys(connector + ".public.mended").size();
+        there("SET sql_mode = ''; INSERT INTO mended (id, v, due) VALUES (3, 3, '0000-00-00')");
+        there("INSERT INTO mended (id, v) VALUES (4, 4)");
+        eventually(() -> assertThat(broker.keys(connector + ".public.mended")).hasSize(sent + 2));
+        connect.stop(connector);
+        try {
+            there("UPDATE mended SET due = '2020-01-02' WHERE id = 3");
+            declare("mended");
+            eventually(() -> assertThat(rig.status("mended").detail()).contains("and one was written at"));
+            assertThat(rig.query("SELECT * FROM mended WHERE id = 3")).isEmpty();
+        } finally {
+            connect.resume(connector);
+        }
+        rig.awaitRows("SELECT id, due FROM mended WHERE due IS NOT NULL", "3 2020-01-02");
+        rig.await("mended", State.STREAMING, "");
     }
 
     @Test

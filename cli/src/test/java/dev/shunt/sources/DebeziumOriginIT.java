@@ -1,5 +1,6 @@
 package dev.shunt.sources;
 
+import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.Json;
@@ -26,6 +27,7 @@ class DebeziumOriginIT {
 
     private static String graph = """
                 CREATE TABLE blind (id INT PRIMARY KEY); CREATE TABLE disputed (id INT PRIMARY KEY, v INT[]);
+                CREATE TABLE moved (id INT PRIMARY KEY);
                 CREATE TABLE skipped (id INT PRIMARY KEY); CREATE TABLE misfiled (id INT PRIMARY KEY, v INT);
                 CREATE TABLE parted (id INT PRIMARY KEY); CREATE TABLE bounded (id INT PRIMARY KEY, v INT[]);
                 CREATE TABLE lengthy (id INT PRIMARY KEY, v INT[], j JSONB);
@@ -83,6 +85,26 @@ class DebeziumOriginIT {
 
         assertThat(rig.status(name).detail())
                 .contains("row (%d) of skipped is at the origin, but was never sent".formatted(id));
+    }
+
+    @Test
+    void nothingLandsBehindASlotThatWasAdvanced() {
+        capture("moved", "(id INT PRIMARY KEY)", Map.of());
+        follow(connect.addressOf(name));
+
+        connect.stop(name);
+        eventually(() -> assertThat(origin.slots("active")).containsExactly(List.of("f")));
+        // A slot goes no further than what has been flushed.
+        origin.execute("SET synchronous_commit = on; INSERT INTO moved VALUES (2)");
+        origin.slots("pg_replication_slot_advance(slot_name, pg_current_wal_lsn())");
+        origin.execute("INSERT INTO moved VALUES (3)");
+        connect.resume(name);
+
+        // If the server has just logged its running transactions, the slot's restart_lsn has moved too, and the
+        // connector fails.
+        eventually(() ->
+                assertThat(rig.status(name).state() + connect.status(name)).containsAnyOf("STOPPED{", "FAILED"));
+        assertThat(rig.query("TABLE moved")).containsExactly(List.of("1"));
     }
 
     @Test

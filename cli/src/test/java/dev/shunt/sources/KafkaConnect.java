@@ -173,6 +173,10 @@ final class KafkaConnect implements AutoCloseable {
         resume(name);
     }
 
+    String status(String name) {
+        return ask("GET", name + "/status", "");
+    }
+
     void resume(String name) {
         ask("PUT", name + "/resume", "");
     }

@@ -33,6 +33,11 @@ public final class Binlog implements AutoCloseable {
         return end().server();
     }
 
+    /** The caller closes it. */
+    public RowImages rowImages() {
+        return new RowImages(login, server);
+    }
+
     /** For other queries of the same thread. */
     OriginServer connection() {
         return server;

@@ -199,7 +199,7 @@ final class MySqlOrigin extends OriginServer {
                     (SELECT seq_in_index FROM information_schema.statistics s
                         WHERE s.table_schema = c.table_schema AND s.table_name = c.table_name AND s.column_name = c.column_name
                         AND NOT non_unique ORDER BY index_name <> 'PRIMARY', index_name LIMIT 1)
-                FROM information_schema.columns c WHERE concat(table_schema, '.', table_name) LIKE ?""";
+                FROM information_schema.columns c WHERE concat(table_schema, '.', table_name) LIKE ? ORDER BY ordinal_position""";
     }
 
     @Override

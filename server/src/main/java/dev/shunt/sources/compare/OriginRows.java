@@ -159,22 +159,6 @@ final class OriginRows {
         return found;
     }
 
-    /**
-     * The key of some row that meets a condition, committed or not, as the server prints it.
-     *
-     * @param among the keys to look at, or none for the whole table
-     */
-    Optional<List<String>> keyOfAny(String condition, List<List<Object>> among) throws SQLException {
-        OriginServer.Condition keys = among.isEmpty() || quotedKey.isEmpty() ? ALL : hasKeyOf(among);
-        var found = new ArrayList<List<String>>();
-        server.query(
-                Sight.UNCOMMITTED,
-                select + " WHERE (" + keys.sql() + ") AND (" + condition + ") LIMIT 1",
-                keys.parameters(),
-                texts -> found.add(Arrays.asList(Arrays.copyOf(texts, quotedKey.size()))));
-        return found.stream().findFirst();
-    }
-
     private OriginServer.Condition hasKeyOf(List<List<Object>> keyRows) {
         String hasKey = IntStream.range(0, quotedKey.size())
                 .mapToObj(at -> quotedKey.get(at) + " = " + keyParameters.get(at))

@@ -37,6 +37,7 @@ final class BinlogTransaction {
     private BinlogPlace last;
     private Optional<String> gtid = Optional.empty();
     private Optional<String> preparedAs = Optional.empty();
+    private boolean hasItsBeginning;
     private boolean isUncounted;
     private boolean redefinesATable;
 
@@ -56,6 +57,7 @@ final class BinlogTransaction {
         String info = event.info();
         isUncounted |= info.startsWith("XA ");
         if (beginsWith(event)) {
+            hasItsBeginning = true;
             gtid = GTID.matcher(info).results().map(MatchResult::group).findFirst();
         } else if (event.type().equals("XA_prepare") && info.startsWith(PREPARE)) {
             preparedAs = Optional.of(info.substring(PREPARE.length()));
@@ -112,6 +114,11 @@ final class BinlogTransaction {
 
     boolean endsBefore(BinlogPlace place) {
         return last.isBefore(place);
+    }
+
+    /** False if it was read from its middle. */
+    boolean hasItsBeginning() {
+        return hasItsBeginning;
     }
 
     /** Empty without GTIDs, or if it was read from its middle. */

@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.sources.compare.Binlog;
 import dev.shunt.sources.compare.BinlogPlace;
 import dev.shunt.sources.compare.LogEnd;
+import dev.shunt.sources.compare.RowImages;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -13,7 +14,7 @@ import java.util.TreeMap;
 
 /**
  * Holds the changes that MySQL's connector has sent against the server's binary log, before they land. The log shows what no record
- * does: rows that are rolled back, a write that Debezium cannot read or has skipped, and DDL that is still on its way.
+ * does: rows that are rolled back, a write that Debezium cannot read or has skipped, a date with a zero, and DDL that is still on its way.
  *
  * <p>Each record names its place in the log. If the server lacks that place, as after a purge or a failover, the change lands unchecked,
  * and the watch begins again at a later one.
@@ -35,12 +36,15 @@ final class BinlogWatch implements AutoCloseable {
     private record Taken(String topic, Optional<String> gtid) {}
 
     private final Binlog log;
+    private final RowImages images;
     private final String server;
     private final String prefix;
     private final boolean skipsIdleUpdates;
     private final Map<String, OriginTable> tables = new TreeMap<>();
     /** The changes that have not been found in the log yet. */
     private final NavigableMap<BinlogPlace, Taken> taken = new TreeMap<>();
+    /** By topic, the fields of those of them that may have had a date with a zero. */
+    private final Map<String, NavigableMap<BinlogPlace, List<String>>> suspects = new TreeMap<>();
 
     private Optional<BinlogCursor> cursor = Optional.empty();
     /** False while the cursor may stand in another server's log than the connector's, at an offset that both happen to have. */
@@ -56,6 +60,7 @@ final class BinlogWatch implements AutoCloseable {
 
     BinlogWatch(Binlog log, Map<String, String> connector, List<OriginTable> followed, Optional<Mark> start) {
         this.log = log;
+        images = log.rowImages();
         prefix = connector.get("topic.prefix");
         skipsIdleUpdates = Boolean.parseBoolean(connector.get("skip.messages.without.change"));
         followed.forEach(table -> tables.put(table.topic().name(), table));
@@ -74,6 +79,11 @@ final class BinlogWatch implements AutoCloseable {
 
     /** For a complete snapshot. */
     void startOver() {
+        suspects.clear();
+        loseThePlace();
+    }
+
+    private void loseThePlace() {
         cursor = Optional.empty();
         unsent = Optional.empty();
         taken.clear();
@@ -104,8 +114,13 @@ final class BinlogWatch implements AutoCloseable {
         if (change.kind() instanceof Change.Logged) {
             Optional<String> gtid =
                     Optional.ofNullable(change.source().path("gtid").textValue());
-            placeIn(change.source())
-                    .ifPresent(place -> taken.put(place, new Taken(table.topic().name(), gtid)));
+            String topic = table.topic().name();
+            placeIn(change.source()).ifPresent(place -> {
+                taken.put(place, new Taken(topic, gtid));
+                table.fieldsIfZeroIsPossible(change)
+                        .ifPresent(fields -> suspects.computeIfAbsent(topic, _ -> new TreeMap<>())
+                                .put(place, fields));
+            });
         }
     }
 
@@ -129,7 +144,7 @@ final class BinlogWatch implements AutoCloseable {
             } else if (place.isBefore(at.place())) {
                 taken.remove(place);
             } else if (next.isEmpty() || isOfAnotherLog(next.get(), place, change)) {
-                startOver();
+                loseThePlace();
                 nextTryAt = System.nanoTime() + BETWEEN_TRIES.toNanos();
             } else if (judge(next.get(), at) instanceof Optional<String> awaited && awaited.isPresent()) {
                 return awaited;
@@ -142,13 +157,49 @@ final class BinlogWatch implements AutoCloseable {
                 isSure = change.gtid.equals(next.get().gtid());
                 mayLackChanges = !isComplete;
                 at.pass();
+                judgeDates(next.get(), at.place());
             }
         }
+        suspects.forEach((topic, changes) -> doubtDate(
+                topic, "may have been written at %s, where its rows cannot be read".formatted(changes.firstKey())));
+        suspects.clear();
         return Optional.empty();
+    }
+
+    /** A zero only puts its table in doubt. If it has been overwritten since, it lands together with that change, and never shows. */
+    private void judgeDates(BinlogTransaction transaction, BinlogPlace end) {
+        var fields = new TreeMap<String, List<String>>();
+        suspects.forEach((topic, changes) -> changes.subMap(transaction.start, end).values().stream()
+                .findFirst()
+                .ifPresent(names -> fields.put(topic, names)));
+        if (fields.isEmpty() || !transaction.hasItsBeginning()) {
+            return;
+        }
+        images.zerosIn(transaction.start, table -> fields.containsKey(Ends.topicOf(prefix, table)))
+                .ifPresent(found -> {
+                    found.forEach((table, zeros) -> {
+                        String topic = Ends.topicOf(prefix, table);
+                        if (tables.get(topic).follows(zeros, fields.get(topic))) {
+                            doubtDate(topic, "was written at " + transaction.start);
+                        }
+                    });
+                    suspects.values()
+                            .forEach(changes ->
+                                    changes.subMap(transaction.start, end).clear());
+                    suspects.values().removeIf(Map::isEmpty);
+                });
+    }
+
+    private void doubtDate(String topic, String where) {
+        tables.get(topic)
+                .doubt(new Doubt.OfTheStream(
+                        "Debezium sends another value for a date with a zero, such as 0000-00-00, and one " + where,
+                        false));
     }
 
     /** For when the tables stand after a whole transaction. It goes on up to the next one that the connector is to send. */
     void judgeUnsendable() {
+        images.closeIfIdle();
         cursor.filter(_ -> isSure).ifPresent(at -> {
             while (at.peek()
                     .filter(next -> next.written.isEmpty() && judge(next, at).isEmpty())
@@ -161,6 +212,7 @@ final class BinlogWatch implements AutoCloseable {
 
     @Override
     public void close() {
+        images.close();
         log.close();
     }
 

@@ -6,11 +6,13 @@ import dev.shunt.sources.postgres.HeartbeatQuery;
 import dev.shunt.sources.postgres.LoggedTable;
 import dev.shunt.sources.postgres.VisibleTransactions;
 import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.value.Since;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.NavigableSet;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -27,13 +29,28 @@ final class CatalogWatch extends SchemaWatch {
      * @param rank how many transactions had ended, which orders the readings of all sessions
      * @param detached the server's count of partitions that were ever detached or dropped, which lags
      * @param explained the same, counting since the first reading only those that a reading had shown
+     * @param restartsJudgedMillis the connector's restarts up to this time have had their comparison
      */
-    record Look(long rank, long lsn, VisibleTransactions visible, long detached, long explained) {}
+    record Look(
+            long rank,
+            long lsn,
+            VisibleTransactions visible,
+            long detached,
+            long explained,
+            @Since(6) Optional<Long> restartsJudgedMillis) {
+        Look judgedUpTo(long millis) {
+            return new Look(rank, lsn, visible, detached, explained, Optional.of(millis));
+        }
+    }
 
     /** It is null unless a snapshot holds the table. */
     private static final String NEWER = "newerThanSnapshot";
 
     private final String publication;
+
+    /** See {@link Notifications#restarts}. It grows. */
+    private final NavigableSet<Long> restarts;
+
     private final Documents contents = new JsonDocuments();
     private final OwedTruncations owed = new OwedTruncations();
     /** By table, the schema of the last row whose order of fields was checked. */
@@ -57,8 +74,10 @@ final class CatalogWatch extends SchemaWatch {
             Documents documents,
             List<OriginTable> tables,
             Snapshots snapshots,
+            NavigableSet<Long> restarts,
             Optional<Watched> start) {
         super(prefix, prefix + ".message", documents, tables, snapshots, start);
+        this.restarts = restarts;
         this.publication = publication;
         look = resumed(start, tables).flatMap(Watched::look);
     }
@@ -88,6 +107,7 @@ final class CatalogWatch extends SchemaWatch {
         if (!(change.kind() instanceof Change.Logged logged)) {
             return;
         }
+        change.run().ifPresent(run -> noteRestart(Change.startOf(run), change.sentMillis()));
         JsonNode schema = change.value().schema();
         JsonNode row = change.value().payload().path("after");
         if (change.operation().equals("t")) {
@@ -181,7 +201,7 @@ final class CatalogWatch extends SchemaWatch {
                     || message.path("tables").asInt() != open.size();
             if (!hasLostTrack) {
                 isPastSnapshot |= mayLackSnapshot() || snapshots.hasPartialBefore(record.timestamp());
-                take(message, payload.at("/source/lsn").asLong());
+                take(message, payload.at("/source/lsn").asLong(), record.timestamp());
                 isPastSnapshot |= open.values().stream().anyMatch(facts -> facts.hasNonNull(NEWER));
             }
         }
@@ -203,7 +223,25 @@ final class CatalogWatch extends SchemaWatch {
                 && look.get().visible.contains(Long.parseLong(end.transaction()));
     }
 
-    private void take(JsonNode reading, long lsn) {
+    /**
+     * A slot or an offset can be moved only while the connector does not stream, and no record shows the gap. So each restart has the
+     * tables compared. The first change behind it names the new run, and a notification tells of it if the tables are quiet.
+     */
+    private void noteRestart(long startedMillis, long heardMillis) {
+        if (look.flatMap(Look::restartsJudgedMillis)
+                .filter(judged -> judged < startedMillis)
+                .isPresent()) {
+            look = look.map(last -> last.judgedUpTo(Math.max(startedMillis, heardMillis)));
+            tables.forEach(table -> table.doubt(new Doubt.OfTheStream(
+                    "the connector has started again, and has lost changes if its slot or its offset was advanced",
+                    true)));
+        }
+    }
+
+    private void take(JsonNode reading, long lsn, long sentMillis) {
+        if (!restarts.isEmpty()) {
+            noteRestart(restarts.last(), restarts.last());
+        }
         var unnamed = new HashSet<>(tables);
         open.forEach((name, facts) -> tableNamed(name).ifPresent(table -> {
             unnamed.remove(table);
@@ -230,7 +268,8 @@ final class CatalogWatch extends SchemaWatch {
                 lsn,
                 VisibleTransactions.of(reading.path("visible").asText()),
                 detached,
-                Math.max(detached, explained)));
+                Math.max(detached, explained),
+                look.flatMap(Look::restartsJudgedMillis).or(() -> Optional.of(sentMillis))));
     }
 
     private void compare(OriginTable table, JsonNode facts, long lsn) {

@@ -3,7 +3,6 @@ package dev.shunt.sources.kafka;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
-import dev.shunt.sources.compare.ZeroDates;
 import dev.shunt.sources.connector.Converters;
 import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.Halt;
@@ -79,18 +78,16 @@ record LostValues(SourceSpec.Kafka spec, boolean hasDefaultsForNulls) {
     }
 
     /** For a zero date, MySQL's connector sends NULL, the column's default or the beginning of 1970, and 1900 for the year 0000. */
-    static ZeroDates.Sent judgeDate(Document field) {
+    static boolean mayBeAZeroDate(Document field) {
         JsonNode value = field.payload();
         if (value.isNull() || value.isMissingNode()) {
-            return ZeroDates.Sent.NULL;
+            return true;
         }
         String text = value.asText();
         return text.equals("0")
-                        || text.equals("1900")
-                        || text.startsWith("1970-01-01")
-                        || value.equals(field.schema().path("default"))
-                ? ZeroDates.Sent.STAND_IN
-                : ZeroDates.Sent.SURE;
+                || text.equals("1900")
+                || text.startsWith("1970-01-01")
+                || value.equals(field.schema().path("default"));
     }
 
     private static boolean mayBeAnArray(JsonNode element) {

@@ -112,7 +112,13 @@ final class OriginReader {
 
         schema = isPostgres
                 ? new CatalogWatch(
-                        prefix, connector.get("publication.name"), Documents.of(spec), tables, snapshots, watched)
+                        prefix,
+                        connector.get("publication.name"),
+                        Documents.of(spec),
+                        tables,
+                        snapshots,
+                        notifications.restarts(),
+                        watched)
                 : new DdlWatch(prefix, Documents.of(spec), tables, snapshots, watched, look);
         intake = new Intake(
                 clients.consumer(),

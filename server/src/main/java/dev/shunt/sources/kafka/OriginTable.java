@@ -2,6 +2,7 @@ package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
+import dev.shunt.sources.compare.RowImages;
 import dev.shunt.sources.compare.ZeroDates;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.LargeTrees;
@@ -111,6 +112,19 @@ final class OriginTable {
         zeroDates = Optional.of(atMySql);
     }
 
+    /** The fields of its row, if a date there may stand for one with a zero. A copy is compared as a whole anyway. */
+    Optional<List<String>> fieldsIfZeroIsPossible(Change change) {
+        Documents.Document row = change.value().part("after");
+        return zeroDates
+                .filter(_ -> !isReadAgain && row.payload().isObject())
+                .filter(dates -> dates.hasDate(name -> LostValues.mayBeAZeroDate(row.part(name))))
+                .map(_ -> AbsentFields.fieldsOf(row.payload()));
+    }
+
+    boolean follows(RowImages.Zeros zeros, List<String> fields) {
+        return zeroDates.orElseThrow().areFollowed(zeros, fields);
+    }
+
     void beginCatchingUp() {
         if (isReadAgain && !isCatchingUp) {
             sink.replace(target);
@@ -146,7 +160,6 @@ final class OriginTable {
         snapshotRows = 0;
         staged.clear();
         unchecked.clear();
-        zeroDates.ifPresent(ZeroDates::forget);
         flaw = Optional.empty();
         absent.forgetRows();
         sink.replace(target);
@@ -267,7 +280,7 @@ final class OriginTable {
         }
         staged.clear();
         stagedBytes = 0;
-        if (unchecked.size() + zeroDates.map(ZeroDates::uncheckedRows).orElse(0) > MOST_UNCHECKED) {
+        if (unchecked.size() > MOST_UNCHECKED) {
             checkWritten();
         }
     }
@@ -284,7 +297,6 @@ final class OriginTable {
             spoil(createsAnotherRow(duplicate.get()));
         }
         unchecked.clear();
-        zeroDates.filter(_ -> flaw.isEmpty()).flatMap(ZeroDates::check).ifPresent(this::spoilForGood);
     }
 
     private Optional<Long> countedRows() {
@@ -351,12 +363,6 @@ final class OriginTable {
                 absent.forgetRows();
             }
             writer.write(record, value, effect);
-            // A copy is compared as a whole.
-            if (effect instanceof Effect.Upsert upsert && !isOfAReplacement && !isReadAgain) {
-                zeroDates.ifPresent(dates -> dates.note(
-                        upsert.row(),
-                        name -> LostValues.judgeDate(value.part("after").part(name))));
-            }
         } catch (Unreadable why) {
             writer.reject(record, why);
             if (narrowKey.isEmpty() && !hasReadableKey(record)) {
