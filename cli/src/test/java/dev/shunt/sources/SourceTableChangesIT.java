@@ -96,6 +96,8 @@ class SourceTableChangesIT {
         origin.execute("UPDATE users SET n = 9 WHERE shop = 'another'");
 
         rig.awaitSame(origin, ROWS);
+        assertThat(rig.admin.undo(Optional.empty()).problem())
+                .hasValueSatisfying(problem -> assertThat(problem.message()).contains("Cannot revert", "has the key"));
     }
 
     @Test

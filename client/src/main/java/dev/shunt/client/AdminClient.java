@@ -270,7 +270,7 @@ public class AdminClient implements AutoCloseable {
     }
 
     public MigrationApi.Undo undo(Optional<Long> migration) {
-        return call(MigrationApi.UNDO, new MigrationApi.UndoRequest(migration), QUICK);
+        return call(MigrationApi.UNDO, new MigrationApi.UndoRequest(migration), PLANNING);
     }
 
     public Optional<String> graphId() {

@@ -47,9 +47,13 @@ final class OriginChecks {
                                     .equals(Optional.of(table.fields())))
                     .toList();
             if (isChanged && spec.kafka().isPresent()) {
-                return refusalOfConnector(spec, tables).or(() -> refusalOfTypes(spec, tables));
+                return refusalOfConnector(spec, tables)
+                        .or(() -> refusalBehindConnector(spec, tables, OriginTables::refusalOf))
+                        .or(() -> refusalOfNewKeys(spec));
             } else if (spec.kafka().isPresent()) {
-                return refusalOfNewDemands(spec, tables).or(() -> refusalOfTypes(spec, tables));
+                return refusalOfNewDemands(spec, tables)
+                        .or(() -> refusalBehindConnector(spec, tables, OriginTables::refusalOf))
+                        .or(() -> refusalOfNewKeys(spec));
             }
             var matchers = new TreeMap<String, ColumnMatcher>();
             tables.forEach(table -> matchers.put(spec.tables().get(table.name()), ColumnMatcher.of(spec, table)));
@@ -65,18 +69,18 @@ final class OriginChecks {
         }
     }
 
-    /** A key that PostgreSQL does not keep unique, or does not send, would stop the source at the swap. */
+    /** A key that the origin does not keep unique, or does not send, would stop the source at the swap. */
     private Optional<String> refusalOfNewKeys(SourceSpec spec) {
-        List<Catalog.Writable> rekeyed = tablesOf(spec).stream()
+        List<TableDefinition> rekeyed = tablesOf(spec).stream()
                 .filter(table -> !table.hasRowId()
                         && live.table(table.name())
                                 .filter(old -> !keyOf(old).equals(keyOf(table)))
                                 .isPresent())
-                .map(OriginChecks::unstored)
                 .toList();
         return rekeyed.isEmpty() || spec.postgres().isEmpty()
-                ? Optional.empty()
-                : PostgresReader.findObstacle(spec, rekeyed);
+                ? refusalBehindConnector(spec, rekeyed, OriginTables::refusalOfKey)
+                : PostgresReader.findObstacle(
+                        spec, rekeyed.stream().map(OriginChecks::unstored).toList());
     }
 
     private static Set<String> keyOf(TableDefinition table) {
@@ -115,7 +119,12 @@ final class OriginChecks {
                 : Optional.empty();
     }
 
-    private Optional<String> refusalOfTypes(SourceSpec spec, List<TableDefinition> tables) {
+    private interface TableCheck {
+        Optional<String> refusalOf(
+                OriginTables.Connector origin, String topic, TableDefinition table, ColumnMatcher matcher);
+    }
+
+    private Optional<String> refusalBehindConnector(SourceSpec spec, List<TableDefinition> tables, TableCheck check) {
         Optional<SourceSpec.Login> login = spec.kafka().flatMap(SourceSpec.Kafka::origin);
         if (login.isEmpty()
                 || tables.isEmpty()
@@ -125,8 +134,9 @@ final class OriginChecks {
         return passed.settings()
                 .map(settings -> KafkaReader.originOf(login.get(), settings))
                 .flatMap(origin -> tables.stream()
-                        .flatMap(table -> OriginTables.refusalOf(
-                                origin, spec.tables().get(table.name()), table, ColumnMatcher.of(spec, table))
+                        .flatMap(table -> check
+                                .refusalOf(
+                                        origin, spec.tables().get(table.name()), table, ColumnMatcher.of(spec, table))
                                 .stream())
                         .findFirst());
     }

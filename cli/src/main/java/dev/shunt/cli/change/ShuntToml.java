@@ -95,7 +95,7 @@ record ShuntToml(Budget budget, Optional<Declarations> declarations) {
     private static List<SourceFile> definitionsIn(PlanRequest request) {
         return request.edits()
                 .map(edits -> edits.definitions().stream()
-                        .flatMap(edit -> edit.sqlAfter().map(sql -> new SourceFile(edit.name(), sql + "\n;")).stream())
+                        .flatMap(edit -> edit.fileAfter().stream())
                         .toList())
                 .orElse(request.sources());
     }

@@ -10,8 +10,10 @@ import dev.shunt.admin.Milestone;
 import dev.shunt.admin.Procedure;
 import dev.shunt.admin.Requests;
 import dev.shunt.admin.SourceApi;
+import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.admin.UserApi;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Budget;
 import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.MigrationIntake;
@@ -25,7 +27,9 @@ import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.Answer;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -142,15 +146,33 @@ public final class Administration {
         serveAtOnce(
                 MigrationApi.GRAPH_ID,
                 _ -> new MigrationApi.GraphId(term.state().journal().graphId()));
-        serveInBackground(
-                MigrationApi.UNDO,
-                request -> Reversals.of(
-                        term.state().journal(),
-                        request.migration(),
-                        term.sources().declared().values()));
+        serveInBackground(MigrationApi.UNDO, this::undo);
         serveAtOnce(
                 MigrationApi.PRIOR,
                 _ -> new MigrationApi.Sources(term.state().journal().revertSources()));
+    }
+
+    /** Blocks while it asks the origins of the tables that would change, as an {@code apply} does. */
+    private MigrationApi.Undo undo(MigrationApi.UndoRequest request) {
+        Collection<SourceSpec> sources = term.sources().declared().values();
+        MigrationApi.Undo undo = Reversals.of(term.state().journal(), request.migration(), sources);
+        List<SourceFile> followed = undo.edits().stream()
+                .filter(edit ->
+                        sources.stream().anyMatch(source -> source.tables().containsKey(edit.name())))
+                .flatMap(edit -> edit.fileAfter().stream())
+                .toList();
+        try {
+            if (!followed.isEmpty()) {
+                var _ = term.sources().check(new SourceApi.CheckSources(Optional.empty(), followed));
+            }
+            return undo;
+        } catch (SqlException refusal) {
+            if (refusal.state() != SqlState.INVALID_PARAMETER_VALUE) {
+                throw refusal;
+            }
+            return MigrationApi.Undo.refused(
+                    "Cannot revert that: %s. Nothing was changed.".formatted(refusal.getMessage()));
+        }
     }
 
     private static MigrationApi.ApplyRequest checked(MigrationApi.ApplyRequest request) {

@@ -193,6 +193,13 @@ final class MySqlOrigin extends OriginServer {
     }
 
     @Override
+    String primaryKeyQuery() {
+        return """
+                SELECT column_name FROM information_schema.statistics
+                WHERE table_schema = ? AND table_name = ? AND index_name = 'PRIMARY' ORDER BY seq_in_index""";
+    }
+
+    @Override
     String columnsQuery() {
         return """
                 SELECT table_schema, table_name, column_name, if(data_type IN ('double', 'bit', 'enum'), column_type, data_type),

@@ -78,6 +78,9 @@ abstract sealed class OriginServer implements AutoCloseable permits PostgresOrig
     /** Gives each {@link Column}, for the tables whose {@code SCHEMA.TABLE} is {@code LIKE} its parameter. */
     abstract String columnsQuery();
 
+    /** Gives the names in the primary key of the table whose schema and name are its parameters. */
+    abstract String primaryKeyQuery();
+
     /** Empty if no such text is known. {@code here} is the family of the column here. */
     abstract Optional<Form> formOf(String type, Type.Kind here, BytesAs bytes);
 

@@ -8,6 +8,8 @@ import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.TableRows;
 import dev.shunt.sources.sink.Target;
 import java.sql.SQLException;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -70,6 +72,24 @@ public final class OriginTables {
         return refusalBy(
                 connector.login,
                 server -> find(connector, topic, table, matcher, server).flatMap(ComparedColumns::refusal));
+    }
+
+    /** The same for a table's new key, as Debezium names a row by the origin's primary key. */
+    public static Optional<String> refusalOfKey(
+            Connector connector, String topic, TableDefinition table, ColumnMatcher matcher) {
+        return refusalBy(connector.login, server -> {
+            var key = new ArrayList<String>();
+            Optional<ComparedColumns> found = find(connector, topic, table, matcher, server);
+            if (found.isPresent()) {
+                server.query(server.primaryKeyQuery(), found.get().tableThere(), row -> key.add(row[0]));
+            }
+            boolean isSame = key.size() == table.primaryKey().size()
+                    && Collections.disjoint(matcher.find(key).lacking(), table.primaryKey());
+            return Optional.of(
+                            "the origin of %s has the key (%s), by which Debezium names its rows; change that key first"
+                                    .formatted(table.name(), String.join(", ", key)))
+                    .filter(_ -> !key.isEmpty() && !isSame);
+        });
     }
 
     private interface Check {

@@ -89,6 +89,14 @@ final class PostgresOrigin extends OriginServer {
     }
 
     @Override
+    String primaryKeyQuery() {
+        return """
+                SELECT attname FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace
+                JOIN pg_constraint ON conrelid = c.oid AND contype = 'p' JOIN pg_attribute ON attrelid = c.oid AND attnum = ANY (conkey)
+                WHERE nspname = ? AND relname = ? ORDER BY array_position(conkey, attnum)""";
+    }
+
+    @Override
     String columnsQuery() {
         return """
                 SELECT nspname, relname, attname,

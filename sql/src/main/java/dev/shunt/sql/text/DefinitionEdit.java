@@ -20,6 +20,11 @@ public record DefinitionEdit(String name, Optional<DefinitionText> before, Optio
                 .flatMap(written -> written.inputs().stream());
     }
 
+    /** Its new text as a file by itself. */
+    public Optional<SourceFile> fileAfter() {
+        return sqlAfter().map(sql -> new SourceFile(name, sql + "\n;"));
+    }
+
     public Optional<String> sqlBefore() {
         return before.map(DefinitionText::sql);
     }
