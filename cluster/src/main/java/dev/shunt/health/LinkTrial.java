@@ -1,9 +1,8 @@
 package dev.shunt.health;
 
+import dev.shunt.loop.BackOff;
 import dev.shunt.loop.EventLoop;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.List;
 
 /**
  * Times a large round trip, to show what a link can carry. Traffic alone cannot tell one thin link, which sets everybody's pace, from a
@@ -11,12 +10,12 @@ import java.util.List;
  */
 final class LinkTrial {
     private static final int BYTES = 256 << 10;
-    private static final Duration LONGEST_REST = Duration.ofMinutes(1);
+    private static final BackOff RESTS = new BackOff(Duration.ofMillis(250), Duration.ofMinutes(1));
 
     private final EventLoop loop;
     private final Echoes echoes;
     private final RecentPeak peak;
-    private Duration rest = Duration.ofMillis(250);
+    private Duration rest = RESTS.first();
     private boolean hasBegun;
 
     LinkTrial(EventLoop loop, Echoes echoes, RecentPeak peak) {
@@ -52,6 +51,6 @@ final class LinkTrial {
 
     private void runAgain(int round) {
         loop.schedule(rest, () -> run(round + 1));
-        rest = Collections.min(List.of(rest.multipliedBy(2), LONGEST_REST));
+        rest = RESTS.after(rest);
     }
 }

@@ -1,5 +1,6 @@
 package dev.shunt.health;
 
+import dev.shunt.loop.BackOff;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -44,8 +45,7 @@ public final class SlowNodes {
     /** No epoch waits for a flush, and a checkpoint can wait for so long. One flush of a busy cloud volume can take seconds. */
     private static final Duration A_MOMENT_OF_A_DISK = Duration.ofSeconds(4);
 
-    private static final Duration FIRST_PROBATION = Duration.ofSeconds(10);
-    private static final Duration LONGEST_PROBATION = Duration.ofMinutes(5);
+    private static final BackOff PROBATION = new BackOff(Duration.ofSeconds(10), Duration.ofMinutes(5));
     private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(15);
 
     /** Busy nodes finish one after another, and the last of them is not slow. */
@@ -61,7 +61,7 @@ public final class SlowNodes {
         Duration askedAt = Duration.ZERO;
         Optional<Long> lastRoundTripMicros = Optional.empty();
         Duration slowSince = Duration.ZERO;
-        Duration probation = FIRST_PROBATION;
+        Duration probation = PROBATION.first();
         boolean canHandOver;
         Optional<Duration> stuckSince = Optional.empty();
 
@@ -234,9 +234,7 @@ public final class SlowNodes {
     private void mark(NodeId node, Resource resource, Duration now) {
         History history = histories.get(node);
         boolean relapse = history.releasedAt.isPresent() && !hasLasted(history.releasedAt, FORGOTTEN_AFTER, now);
-        history.probation = relapse
-                ? Collections.min(List.of(history.probation.multipliedBy(2), LONGEST_PROBATION))
-                : FIRST_PROBATION;
+        history.probation = relapse ? PROBATION.after(history.probation) : PROBATION.first();
         history.suspectSince = Optional.empty();
         history.wellSince = Optional.empty();
         history.slowSince = now;

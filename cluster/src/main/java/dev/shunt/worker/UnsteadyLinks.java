@@ -1,13 +1,12 @@
 package dev.shunt.worker;
 
+import dev.shunt.loop.BackOff;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Transport;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.Collections;
 import java.util.Deque;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SortedSet;
@@ -24,8 +23,7 @@ final class UnsteadyLinks {
     private static final Logger LOG = LoggerFactory.getLogger(UnsteadyLinks.class);
     private static final int BREAKS = 4;
     private static final Duration WITHIN = Duration.ofSeconds(8);
-    private static final Duration SHORTEST_CUT = Duration.ofSeconds(10);
-    private static final Duration LONGEST_CUT = Duration.ofSeconds(40);
+    private static final BackOff CUTS = new BackOff(Duration.ofSeconds(10), Duration.ofSeconds(40));
 
     private final Transport transport;
     private final Map<NodeId, History> histories = new TreeMap<>();
@@ -33,7 +31,7 @@ final class UnsteadyLinks {
     private static final class History {
         final Deque<Duration> breaks = new ArrayDeque<>();
         long broken;
-        Duration nextCut = SHORTEST_CUT;
+        Duration nextCut = CUTS.first();
         Duration cutUntil;
 
         History(long broken, Duration now) {
@@ -75,10 +73,10 @@ final class UnsteadyLinks {
         history.breaks.removeIf(at -> now.minus(at).compareTo(WITHIN) > 0);
         Duration sinceCut = now.minus(history.cutUntil);
         if (history.breaks.size() >= BREAKS && !sinceCut.isNegative()) {
-            Duration cut = sinceCut.compareTo(LONGEST_CUT) > 0 ? SHORTEST_CUT : history.nextCut;
+            Duration cut = sinceCut.compareTo(CUTS.longest()) > 0 ? CUTS.first() : history.nextCut;
             LOG.warn("The connection to {} keeps breaking, so it counts as cut for {} s", peer, cut.toSeconds());
             history.cutUntil = now.plus(cut);
-            history.nextCut = Collections.min(List.of(cut.multipliedBy(2), LONGEST_CUT));
+            history.nextCut = CUTS.after(cut);
         }
         return now.compareTo(history.cutUntil) < 0;
     }

@@ -10,6 +10,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
+import dev.shunt.loop.BackOff;
 import dev.shunt.query.QueryRunner;
 import dev.shunt.query.operator.Cursors;
 import dev.shunt.security.Requester;
@@ -60,7 +61,7 @@ import java.util.stream.Stream;
 final class DataStatements {
     private static final int MAX_ATTEMPTS = 8;
     private static final Duration FLUSH_POLL = Duration.ofMillis(100);
-    private static final Duration FIRST_BACKOFF = Duration.ofMillis(5);
+    private static final BackOff RETRIES = BackOff.from(Duration.ofMillis(10));
 
     private static final int LARGE_STATEMENT_CHARACTERS = 256 << 10;
 
@@ -292,7 +293,8 @@ final class DataStatements {
             }
             // Its next count would fare no better. Only a write that reads can go ahead of the other writers.
             mustRead |= transaction.lastLoadMiscounted();
-            LockSupport.parkNanos(ThreadLocalRandom.current().nextLong(FIRST_BACKOFF.toNanos() << attempt));
+            LockSupport.parkNanos(ThreadLocalRandom.current()
+                    .nextLong(RETRIES.afterTries(attempt - 1).toNanos()));
             transaction.rerun(attempt);
         }
     }

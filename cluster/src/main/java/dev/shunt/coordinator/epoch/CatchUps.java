@@ -11,6 +11,7 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Verdict;
+import dev.shunt.loop.BackOff;
 import dev.shunt.planner.Downstream;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.WritePart;
@@ -38,12 +39,10 @@ public final class CatchUps {
     private static final Duration OUTPACED_FOR = Duration.ofMinutes(1);
 
     /** A hold may last for weeks, and each time that it has caught up, the next heavy write costs all shards a replay. */
-    private static final Duration FIRST_REST = Duration.ofMillis(500);
+    private static final BackOff REST = BackOff.from(Duration.ofMillis(500));
 
     /** For the writes that were on their way to the log when a pause began. */
     private static final Duration IN_FLIGHT = Duration.ofMillis(500);
-
-    private static final int MOST_DOUBLINGS = 6;
 
     /** What is known of the heavy writes that one plan has met. */
     private static final class Series {
@@ -84,11 +83,7 @@ public final class CatchUps {
         long id = running.migration().id();
         Series series = byPlan.computeIfAbsent(PlanId.of(running), _ -> new Series());
         series.length = isWithin(series.lastAt, SERIES) ? series.length + 1 : 1;
-        standStill(
-                series,
-                running.phase() == Phase.HELD
-                        ? FIRST_REST.multipliedBy(1L << Math.min(series.length - 1, MOST_DOUBLINGS))
-                        : Duration.ZERO);
+        standStill(series, running.phase() == Phase.HELD ? REST.afterTries(series.length - 1) : Duration.ZERO);
         series.pause.suspect(
                 WriteSize.halfOfTheLargest(writes, tablesAbove(stores)),
                 term.loop().now());

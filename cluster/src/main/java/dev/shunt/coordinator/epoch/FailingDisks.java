@@ -2,6 +2,7 @@ package dev.shunt.coordinator.epoch;
 
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.loop.BackOff;
 import dev.shunt.protocol.ToWorker.Report;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -16,8 +17,7 @@ import org.slf4j.LoggerFactory;
 final class FailingDisks {
     private static final Logger LOG = LoggerFactory.getLogger(FailingDisks.class);
 
-    private static final Duration SHORTEST = Duration.ofSeconds(5);
-    private static final Duration LONGEST = Duration.ofSeconds(60);
+    private static final BackOff AVOIDED_FOR = new BackOff(Duration.ofSeconds(5), Duration.ofSeconds(60));
 
     private record Avoided(long incarnation, Duration time, Duration until) {}
 
@@ -38,8 +38,8 @@ final class FailingDisks {
         Avoided before = avoided.get(node);
         boolean again = before != null
                 && before.incarnation == incarnation
-                && term.loop().since(before.until).compareTo(LONGEST) < 0;
-        Duration time = again ? Collections.min(List.of(before.time.multipliedBy(2), LONGEST)) : SHORTEST;
+                && term.loop().since(before.until).compareTo(AVOIDED_FOR.longest()) < 0;
+        Duration time = again ? AVOIDED_FOR.after(before.time) : AVOIDED_FOR.first();
         avoided.put(node, new Avoided(incarnation, time, term.loop().now().plus(time)));
         LOG.warn("{} could not open or save its shards, and is given none to lead for {} s", node, time.toSeconds());
     }

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.epoch;
 
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.ledger.RunningMigration;
+import dev.shunt.loop.BackOff;
 import java.time.Duration;
 
 /**
@@ -10,10 +11,9 @@ import java.time.Duration;
  * disk was full only for a moment, it is also tried ever more seldom.
  */
 final class WayBackRetries {
-    private static final int MOST_DOUBLINGS = 6;
 
     private final LeaderTerm term;
-    private final Duration firstPause;
+    private final BackOff pauses;
     private final long roomWorthATry;
     private int failures;
     private Duration dueAt = Duration.ZERO;
@@ -23,7 +23,7 @@ final class WayBackRetries {
 
     WayBackRetries(LeaderTerm term, Duration firstPause, long roomWorthATry) {
         this.term = term;
-        this.firstPause = firstPause;
+        pauses = BackOff.from(firstPause);
         this.roomWorthATry = roomWorthATry;
     }
 
@@ -33,7 +33,7 @@ final class WayBackRetries {
 
     void failed() {
         if (isAnyUnfinished()) {
-            dueAt = term.loop().now().plus(firstPause.multipliedBy(1L << Math.min(failures++, MOST_DOUBLINGS)));
+            dueAt = term.loop().now().plus(pauses.afterTries(failures++));
         }
     }
 

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.epoch;
 
+import dev.shunt.loop.BackOff;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -22,7 +23,6 @@ final class WriterPause {
 
     private static final int REMEMBERED = 1_000;
     private static final int RARE_IS_ONE_IN = 5;
-    private static final int MOST_DOUBLINGS = 6;
 
     private record Write(WriteSize size, Duration at) {}
 
@@ -97,7 +97,7 @@ final class WriterPause {
     void end(Duration now) {
         if (isOn()) {
             until = Optional.empty();
-            nextFrom = Optional.of(now.plus(CREDIT.multipliedBy(1L << Math.min(tooShort, MOST_DOUBLINGS))));
+            nextFrom = Optional.of(now.plus(BackOff.from(CREDIT).afterTries(tooShort)));
             tooShort += catchingUp ? 1 : 0;
         }
     }

@@ -8,6 +8,7 @@ import dev.shunt.estimate.Pacing;
 import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Restart;
+import dev.shunt.loop.BackOff;
 import dev.shunt.planner.Downstream;
 import java.time.Duration;
 import java.util.Collections;
@@ -20,9 +21,7 @@ import java.util.Set;
 /** Says when, and at what pace, the migrations that were put back in the queue begin again. */
 final class Restarts {
     /** Each restart costs all shards a replay, so one that keeps meeting heavy writes tries ever more seldom. */
-    private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
-
-    private static final int MOST_DOUBLINGS = 6;
+    private static final BackOff PAUSES = BackOff.from(Duration.ofMillis(500));
 
     /** What is left of a window must hold so many of a pause that has been doubled. */
     private static final int PAUSES_IN_A_WINDOW = 50;
@@ -90,8 +89,8 @@ final class Restarts {
         long longestMillis =
                 restart.windowLeft(term.loop().wallMillis(), 0).orElse(Long.MAX_VALUE) / PAUSES_IN_A_WINDOW;
         Duration pause = Duration.ofMillis(Math.max(
-                FIRST_PAUSE.toMillis(),
-                Math.min(longestMillis, FIRST_PAUSE.toMillis() << Math.min(last.earlier, MOST_DOUBLINGS))));
+                PAUSES.first().toMillis(),
+                Math.min(longestMillis, PAUSES.afterTries(last.earlier).toMillis())));
         return term.loop().since(last.noticedAt).compareTo(pause) >= 0
                 && !semantics.holdsBack(restart)
                 && restart.canBeginAt(term.ledger().frontierFor(entry.claim().footprint()))

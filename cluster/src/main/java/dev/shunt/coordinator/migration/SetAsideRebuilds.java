@@ -18,6 +18,7 @@ import dev.shunt.ledger.RunningMigration;
 import dev.shunt.ledger.SetAsides;
 import dev.shunt.ledger.Step;
 import dev.shunt.ledger.Submission;
+import dev.shunt.loop.BackOff;
 import dev.shunt.planner.Downstream;
 import java.time.Duration;
 import java.util.Collections;
@@ -45,9 +46,8 @@ public final class SetAsideRebuilds {
     private static final Logger LOG = LoggerFactory.getLogger(SetAsideRebuilds.class);
     private static final String AUTHOR = "the cluster";
     static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
-    private static final Duration FIRST_PAUSE = Duration.ofMillis(500);
-    private static final Duration FIRST_PAUSE_AFTER_FAILURE = Duration.ofSeconds(10);
-    private static final int MOST_DOUBLINGS = 6;
+    private static final BackOff PAUSES = BackOff.from(Duration.ofMillis(500));
+    private static final BackOff PAUSES_AFTER_FAILURE = BackOff.from(Duration.ofSeconds(10));
 
     /** A migration that ends within this is waited for, as it would lose its work. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
@@ -258,8 +258,7 @@ public final class SetAsideRebuilds {
             return false;
         }
         boolean catchingUp = groups.stream().anyMatch(SetAside::isCatchingUp);
-        Duration pause = (catchingUp ? FIRST_PAUSE : FIRST_PAUSE_AFTER_FAILURE)
-                .multipliedBy(1L << Math.min(attempts, MOST_DOUBLINGS));
+        Duration pause = (catchingUp ? PAUSES : PAUSES_AFTER_FAILURE).afterTries(attempts);
         return term.loop().since(idleSince).compareTo(pause) >= 0
                 && (catchingUp
                         || (!triedAt.covers(published)

@@ -4,11 +4,11 @@ import static java.util.function.Predicate.not;
 
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.loop.BackOff;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +31,7 @@ import org.slf4j.LoggerFactory;
 public final class VoterKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(VoterKeeper.class);
     private static final Duration INTERVAL = Duration.ofMillis(250);
-    private static final Duration LONGEST_RETRY_DELAY = Duration.ofSeconds(8);
+    private static final BackOff RETRIES = new BackOff(INTERVAL, Duration.ofSeconds(8));
 
     /** A node whose process has ended could not stand in for another voter anyway, as it must first hear from the others. */
     private static final Duration DEAD_IF_NOT_RUNNING = Duration.ofSeconds(2);
@@ -78,9 +78,7 @@ public final class VoterKeeper {
                 },
                 failure -> {
                     changingVoters = false;
-                    retryDelay = next.equals(failed)
-                            ? Collections.min(List.of(retryDelay.multipliedBy(2), LONGEST_RETRY_DELAY))
-                            : INTERVAL;
+                    retryDelay = next.equals(failed) ? RETRIES.after(retryDelay) : INTERVAL;
                     failed = next;
                     nextRetry = term.loop().now().plus(retryDelay);
                     LOG.warn("cannot move the log's voters to {}: {}", next, failure.toString());
