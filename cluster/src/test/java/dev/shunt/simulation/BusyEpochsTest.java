@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -54,6 +55,31 @@ class BusyEpochsTest {
         assertThat(report.phase()).isEqualTo(Phase.DONE);
         assertThat(attaching).isNotEmpty().noneMatch(BusyEpochsTest::hasWrites);
         assertThat(cluster.audits.writes().longestUnseen()).isLessThan(ofSeconds(4));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"600, false", "4000, true"})
+    void writesGatherThroughAShortBuildButNotThroughALongOne(int millis, boolean computesWrites) {
+        keepBusy(ofMillis(60), true);
+        cluster.network.stall(ToWorker.SHUFFLE, ofMillis(millis));
+        var building = new ArrayList<ToWorker.RunEpoch>();
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.RunEpoch epoch
+                        && !epoch.builds().agreed().running().isEmpty()) {
+                    building.add(epoch);
+                }
+            }
+        });
+
+        MigrationReport report = rehearsal.migrate(Definition.PLAIN.toggle(Feature.OTHER_KEY));
+        rehearsal.world.runFor(ofSeconds(2));
+
+        assertThat(report.phase()).isEqualTo(Phase.DONE);
+        assertThat(building).isNotEmpty();
+        assertThat(building.stream().anyMatch(BusyEpochsTest::hasWrites)).isEqualTo(computesWrites);
+        assertThat(cluster.audits.writes().longestUnseen()).isLessThan(ofSeconds(2));
     }
 
     @ParameterizedTest

@@ -21,10 +21,7 @@ import java.util.TreeMap;
  * agree on, and asks for an epoch when they need one. Between epochs each node holds a call open, and answers it as soon as it has news.
  */
 final class BuildDriver {
-    /** What stages that follow each other quickly may add to the lag. */
-    private static final Duration GAP = Duration.ofMillis(350);
-
-    /** The same where epochs of writes are long, as each that the stages are spared is then worth more. */
+    /** What stages may add to the lag where epochs of writes are long, as each that they are spared is then worth much. */
     private static final Duration LONGEST_GAP = Duration.ofMillis(700);
 
     /** A stage of few rows is computed within this, or within two epochs without writes where those take longer. */
@@ -81,14 +78,9 @@ final class BuildDriver {
         return ranges.due(term.loop().now());
     }
 
-    /**
-     * Whether writes that nobody waits for should gather a little longer. No backfill can be attached or started during their epoch,
-     * so if those ran back to back, each stage of a deep graph would last an epoch, however little it has to do.
-     */
-    boolean wantsAGap() {
-        return !areScansHeldBack()
-                && term.loop().since(advancedAt).compareTo(OpenRanges.RANGE) < 0
-                && term.loop().since(wroteAt).compareTo(GAP) < 0;
+    /** Whether a stage has begun lately, so that the next may be near. */
+    boolean isAdvancing() {
+        return !areScansHeldBack() && term.loop().since(advancedAt).compareTo(OpenRanges.RANGE) < 0;
     }
 
     /**

@@ -78,6 +78,10 @@ final class EpochDriver {
     private boolean unsent;
     private Optional<Twins> twins = Optional.empty();
     private Duration writesTakenAt;
+    private Duration writesComputedAt;
+
+    /** Until then a migration that is being admitted may begin at any moment. */
+    private Duration startExpectedBy;
 
     /** Present while an epoch runs. */
     private Optional<Duration> epochStartedAt = Optional.empty();
@@ -140,6 +144,8 @@ final class EpochDriver {
         this.from = from;
         point = from.point();
         writesTakenAt = term.loop().now();
+        writesComputedAt = writesTakenAt;
+        startExpectedBy = writesTakenAt;
     }
 
     GenerationWorkers workers() {
@@ -148,6 +154,7 @@ final class EpochDriver {
 
     void expect(Dataflow likely) {
         dataflows.announce(likely);
+        startExpectedBy = term.loop().now().plus(StagesFirst.UNTIL_A_START);
     }
 
     CommitPoint servesFrom() {
@@ -302,10 +309,14 @@ final class EpochDriver {
     }
 
     private boolean awaitsAStage() {
-        return fills.filter(_ -> hasBackfillsLeft())
-                .filter(driver ->
-                        (driver.wantsAGap() && !window.hasAFullEpoch()) || driver.goesBeforeWrites(pace.plainEpoch()))
-                .isPresent();
+        Optional<BuildDriver> building = fills.filter(_ -> hasBackfillsLeft());
+        Duration now = term.loop().now();
+        boolean isNear = building.map(BuildDriver::isAdvancing).orElse(now.compareTo(startExpectedBy) < 0);
+        return (isNear
+                        && !window.hasAFullEpoch()
+                        && StagesFirst.letsWritesGather(
+                                now.minus(writesTakenAt), now.minus(writesComputedAt), window.fill(now)))
+                || building.filter(driver -> driver.goesBeforeWrites(pace.plainEpoch())).isPresent();
     }
 
     private boolean hasGatheredEnough() {
@@ -583,6 +594,7 @@ final class EpochDriver {
         countWork(took, forFills, writes.includesLoad(), reports);
         if (!forFills) {
             pace.observe(took, cost, work);
+            writesComputedAt = term.loop().now();
         }
         if (work.loadRound().isEmpty()) {
             loadFeed.computed(writes, cost, reports);

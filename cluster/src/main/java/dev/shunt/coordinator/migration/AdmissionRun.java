@@ -123,10 +123,7 @@ final class AdmissionRun {
         if (look == Look.GLANCE
                 && mayBeginUnrehearsed(planned)
                 && blockers.apply(planned).isEmpty()) {
-            means.rehearsals.startAhead(journal.live(), planned.plan());
-            if (journal.running().isEmpty()) {
-                term.loop().execute(() -> means.announce.accept(planned.plan().transition()));
-            }
+            prepareFor(planned.plan());
             return estimate(planned.awaitingRehearsal());
         }
         // The survey for the estimate goes on during the rehearsal.
@@ -145,6 +142,14 @@ final class AdmissionRun {
                     .thenApply(admission -> admission.leavingUnrehearsed(rehearsed.unreached()));
         } catch (Refusal refusal) {
             return CompletableFuture.completedFuture(Admission.refused(Problem.Kind.REFUSED, refusal.getMessage()));
+        }
+    }
+
+    /** For a plan that is likely to begin once it has been estimated. */
+    private void prepareFor(Plan plan) {
+        means.rehearsals.startAhead(journal.live(), plan);
+        if (journal.running().isEmpty()) {
+            term.loop().execute(() -> means.announce.accept(plan.transition()));
         }
     }
 
@@ -316,6 +321,9 @@ final class AdmissionRun {
                         sources,
                         each -> term.ledger().setAside().plan(each, journal, sources, request.options()))
                 .withObstacle(Set.of(ChangeClass.GREEN), "so many rows differ that a patch would take longer");
+        if (planned.awaitsRehearsal()) {
+            prepareFor(plan);
+        }
         return estimator
                 .rule(estimator.candidate(journal, plan, budgetToJudge(), keys).with(cost), look)
                 .thenApply(ruling -> Optional.of(ruling.forecast())
