@@ -81,6 +81,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [What the planner assumes about values, and who enforces it](assumptions-about-values.md)
 - [What a second workload found](a-second-workload.md)
 - [A third graph's edits, and testing each premise](edits-and-premises.md)
+- [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
 - [A short stage should not last an epoch of writes](short-stages.md)
 - [What a plan shows, and who works it out](showing-a-plan.md)
 - [Joins that move no facts](lookups.md)

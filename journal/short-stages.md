@@ -15,6 +15,31 @@ In the same run a backfill of 0.15 core-seconds lasted 46 s. Each node ran the s
 
 The other half of the 21 s is the rest of the epoch that is running when a long stage ends.
 
+## Letting writes gather
+On [one machine](where-the-time-goes-on-one-machine.md) an epoch of writes takes 0.2 to 0.3 s of every 0.5, and more with a new dataflow. Writes waited 0.35 s for stages, which was only 0.15 more than they gathered anyway.
+So in each chain of `larkspur` one stage of no work lasted 0.25 to 0.3 s, and half of the starts waited as long.
+
+Writes now gather for up to 1.25 s while stages begin, and from the moment that a plan is announced, unless the window is 60% full (`StagesFirst`). A second plan, without the forks that would lose, is announced and rehearsed beside its estimate as the first is.
+The work is only put off, mostly until after the swap. Five nodes on 32 quiet cores, alternating, at 60,000 changes a second:
+
+| Seconds, before and after | `larkspur`, 40M rows, one pair | `parcels`, 20M, two pairs |
+|---|--:|--:|
+| Backfills | 3.25; 2.27 | 8.00, 7.05; 6.94, 7.19 |
+| Starts | 0.80; 0.53 | 0.89, 0.62; 0.96, 0.82 |
+| The last checkpoints | 0.68; 0.84 | 0.92, 0.91; 1.06, 1.17 |
+| Rehearsals and checks, beyond the build | 0.75; 1.34 | 0.65, 0.53; 0.78, 0.62 |
+| **All changes** | **11.4; 10.9** | **17.9, 15.8; 16.2, 16.1** |
+| Lag, p99 | 0.84; 1.19 | 1.30, 1.40; 1.56, 1.57 |
+| Acknowledgement, p99 | 0.09; 0.15 | 0.26, 0.18; 0.19, 0.19 |
+
+**`larkspur`'s chains no longer stall, but its rehearsals then end last and take back half of that. `parcels` shows no gain:** its long stages fill the cores, and its plans with checks need an epoch of writes at their start.
+The first run before lost time to neighbours. The runs after differ from what was kept in two ways, whose effect was not timed again:
+
+- They also cut a checkpoint when a plan was announced ([the patch](spikes/checkpoint-ahead.patch)). That halved the last checkpoint after a long stage, from 0.1 s. But a build of 0.05 s then waited for both, up to 0.42 s, and the sum rose. **Not taken.**
+- They held writes for only 0.25 s after the announcement. That ran out just before the start where the estimate took 0.2 s, and cost change 06 a whole epoch. It is now 0.6 s.
+
+A rehearsal's search parsed and bound the whole live graph again, which was 9% of `larkspur`'s rehearsals. It now reads only the edited views.
+
 ## The estimate
 In a profile of the coordinator of forty machines, the model had 524 samples, and half of them timed expressions. 38 only looked up the clock's bean, in part inside the timed spans. It is kept now.
 A change without a budget gets a close look if the glance leaves little margin. That look now times briefly too, for 0.1 s and not 0.6, and only an objection brings the full timing. Neither was run there.
