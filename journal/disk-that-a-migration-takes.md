@@ -31,4 +31,7 @@ We printed each store's estimate beside its runs, for every change of three exam
 The demand is now sampled, and a stack's new calls are computed over each stop's eight neighbours. A running total starts from a point drawn within its partition.
 At 0.6M rows `parcels` 09 is then 78 against 72, and at 0.3M `storefront` 06 is 8,474 against 6,205. Writers' changes and the 1 MB that every bound has had hidden all this at small sizes.
 
-**Left.** A new `RANK`, or a `ROW_NUMBER` in a store of its own, still stands for 1, so a view of the rows with a higher one is estimated as nearly empty. A patch of a few heavy partitions was up to four times its estimate.
+A `ROW_NUMBER` in a new store of its own is spread over its partition likewise. And the bound now counts a second of the writes that were waiting when the migration began.
+One run of `parcels` on quiet cores had passed a bound while [writes gathered](short-stages.md#letting-writes-gather). Its output did not say which, so that cause is inferred.
+
+**Left.** A new `RANK` or `DENSE_RANK` still stands for 1, so a view of the rows with a higher one is estimated as nearly empty. A patch of a few heavy partitions was up to four times its estimate.

@@ -22,6 +22,9 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
 
     private static final double SECONDS_SINCE_A_CHECKPOINT = 5;
 
+    /** The writes that have gathered when a migration begins reach its stores too. */
+    private static final double SECONDS_OF_EARLIER_WRITES = 1;
+
     private static final int MIGRATIONS_REMEMBERED = 20;
 
     /** The next migration may be off by a little more than the worst so far. */
@@ -88,7 +91,7 @@ record Footprint(WorkCount count, double retainedBytes, int shards, int nodes) {
     private static double changedBytes(WorkCount.StoreWork work, double seconds) {
         return COPIES_OF_A_CHANGE
                 * work.rowBytes
-                * seconds
+                * (SECONDS_OF_EARLIER_WRITES + seconds)
                 * Math.min(work.changesPerSecond, Math.max(work.rows, LEAST_ROWS));
     }
 

@@ -27,7 +27,7 @@ final class BothVersions {
     private final List<String> edited = new ArrayList<>();
     private final Catalog catalog;
 
-    BothVersions(GraphVersion live, GraphVersion next, Graph desired) {
+    BothVersions(GraphVersion live, GraphVersion next, Graph desired, Planner planner) {
         this.live = live;
         this.next = next;
         desired.views().forEach(view -> queries.put(view.name(), PushDownFilters.apply(view.query())));
@@ -36,7 +36,7 @@ final class BothVersions {
         catalog = new Catalog(next.catalog().tables(), relations);
         if (desired.views().stream().anyMatch(view -> isRedefined(view.name()))) {
             live.catalog().tables().forEach((name, table) -> queries.put(LIVE + name, overNextVersion(table)));
-            new Planner().read(live.sources()).views().forEach(view -> {
+            planner.readAside(live.sources()).views().forEach(view -> {
                 Relation query = PushDownFilters.apply(view.query());
                 queries.put(LIVE + view.name(), withLiveNames(query));
                 if (queries.containsKey(view.name()) && !query.equals(queries.get(view.name()))) {

@@ -7,6 +7,7 @@ import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.engine.program.Backfill;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
+import dev.shunt.planner.Planner;
 import java.time.Duration;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -55,6 +56,7 @@ public final class Rehearser {
     private final GraphVersion live;
     private final Plan plan;
     private final Graph desired;
+    private final Planner planner;
     private final List<ViewDefinition> affected;
     private final Excerpt excerpt;
     private final Set<String> compared = ConcurrentHashMap.newKeySet();
@@ -67,6 +69,16 @@ public final class Rehearser {
 
     /** {@code desired} holds the definitions of the plan's next version. */
     public Rehearser(GraphVersion live, Plan plan, Graph desired) {
+        this(live, plan, desired, new Planner());
+    }
+
+    /** With the planner that has made the plan, and so has read most of both versions. */
+    Rehearser(GraphVersion live, Plan plan, Planner planner) {
+        this(live, plan, planner.read(plan.next().sources()), planner);
+    }
+
+    private Rehearser(GraphVersion live, Plan plan, Graph desired, Planner planner) {
+        this.planner = planner;
         this.live = live;
         this.plan = plan;
         this.desired = desired;
@@ -138,7 +150,7 @@ public final class Rehearser {
         if (hasComparedAll() || !steps.areLeft()) {
             return Optional.empty();
         }
-        var search = new RowSearch(new BothVersions(live, plan.next(), desired), steps);
+        var search = new RowSearch(new BothVersions(live, plan.next(), desired, planner), steps);
         for (int round = 0; round < MOST_SEARCHES && !hasComparedAll() && steps.areLeft(); round++) {
             Excerpt rest = uncompared();
             var tests = testsIn(rest, plan.next());

@@ -89,7 +89,7 @@ public final class RehearsingPlanner {
             Plan plan,
             CompletableFuture<Void> built,
             Consumer<List<String>> unreached) {
-        var rehearser = new Rehearser(live, plan, planner.read(plan.next().sources()));
+        var rehearser = new Rehearser(live, plan, planner);
         int steps = plan.work().isEmpty() ? STEPS_WITHOUT_WORK : STEPS;
         if (!(rehearser.rehearse(new Steps(steps, built), LONGEST_STEP.multipliedBy(steps), unreached)
                 instanceof RehearsalOutcome.Failed failed)) {
@@ -154,7 +154,7 @@ public final class RehearsingPlanner {
     }
 
     private Rehearser rehearser(Plan plan) {
-        return new Rehearser(live, plan, planner.read(plan.next().sources()));
+        return new Rehearser(live, plan, planner);
     }
 
     private static Plan explained(Plan plan, String view) {

@@ -116,6 +116,23 @@ class CostModelTest {
     }
 
     @Test
+    void eachPartitionOfANewRankingHasASecondRow() {
+        Plan plan = rig.plan(with("""
+                SELECT -id AS id, count(*) FROM (SELECT id, row_number() OVER (PARTITION BY region ORDER BY amount, id) AS n FROM orders) o
+                WHERE n = 2 GROUP BY 1"""));
+        StoreId groups = plan.transition().stores().stream()
+                .filter(Store.Groups.class::isInstance)
+                .findFirst()
+                .orElseThrow()
+                .id();
+
+        WorkCount count =
+                rig.model(plan, Observations.Traffic.NONE, Budget.UNLIMITED).count();
+
+        assertThat(count.stores().get(groups).rowsWritten).isBetween(500.0, 2_000.0);
+    }
+
+    @Test
     void aPatchThatDropsMostRowsIsToldFromOneThatDropsFew() {
         String query = "SELECT region, amount, count(*) FROM orders WHERE amount < %d GROUP BY region, amount";
         rig.migrate(rig.plan(with(query.formatted(10_000))));

@@ -119,6 +119,11 @@ public final class Planner {
         return reader.read(sources);
     }
 
+    /** The same for files that are not the next to be planned. Only what differs from the last is parsed and bound. */
+    public Graph readAside(List<SourceFile> sources) {
+        return reader.copy().read(sources);
+    }
+
     /**
      * Plans the way from the live version to the desired sources.
      *

@@ -52,6 +52,14 @@ public final class GraphReader {
         this.subqueries = subqueries;
     }
 
+    /** One that starts with all that this remembers, and whose reading leaves this as it is. */
+    public synchronized GraphReader copy() {
+        var copy = new GraphReader(subqueries);
+        copy.parsedByText = parsedByText;
+        copy.boundViews = boundViews;
+        return copy;
+    }
+
     /** Fails with a SqlException that has a line for each error, which starts with "path:line:column: ". */
     public Graph read(List<SourceFile> files) {
         return last.filter(known -> known.files.equals(files))

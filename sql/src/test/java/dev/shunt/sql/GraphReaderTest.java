@@ -149,6 +149,19 @@ class GraphReaderTest {
     }
 
     @Test
+    void aCopySharesWhatWasReadAndLeavesItRemembered() {
+        SourceFile first = link(0, "SELECT id FROM orders");
+        List<SourceFile> files = List.of(ORDERS, first, link(1, "SELECT id FROM v0"));
+        Graph graph = reader.read(files);
+
+        Graph other = reader.copy().read(List.of(ORDERS, first, link(1, "SELECT -id AS id FROM v0")));
+
+        assertThat(other.views().getFirst()).isSameAs(graph.views().getFirst());
+        assertThat(other.views().getLast()).isNotEqualTo(graph.views().getLast());
+        assertThat(reader.read(files)).isSameAs(graph);
+    }
+
+    @Test
     void aChangedPrimaryKeyIsSeenByAnUnchangedView() {
         SourceFile view = link(0, "SELECT id, amount FROM orders GROUP BY id");
         reader.read(List.of(ORDERS, view));

@@ -1,6 +1,7 @@
 package dev.shunt.estimate.sample;
 
 import dev.shunt.algebra.Frame;
+import dev.shunt.algebra.RankKind;
 import dev.shunt.algebra.WindowCall;
 import dev.shunt.algebra.window.WindowSlice;
 import dev.shunt.dataflow.Store;
@@ -23,7 +24,6 @@ import java.util.stream.Gatherers;
  * totals. So a stack's calls are computed over a few neighbouring rows.
  */
 public final class StandInResults {
-    /** Its multiples spread evenly between 0 and 1. */
     private static final double GOLDEN_SECTION = 0.6180339887;
 
     /** Neighbouring rows of one partition, which has so many {@code unseen} others. */
@@ -45,11 +45,15 @@ public final class StandInResults {
         }
         List<Evaluator> results =
                 ranking.calls().stream().map(StandInResults::alone).toList();
+        // Any number of rows may be tied for the first rank.
+        double numbers = ranking.kind() == RankKind.ROW_NUMBER
+                ? Math.min(rowsOfAPartition, ranking.limit().orElse(Long.MAX_VALUE))
+                : 1;
         var rows = new ArrayList<Object[]>();
         for (Object[] given : fed) {
             Object[] row = Arrays.copyOf(given, given.length + 1);
             row[given.length] = results.isEmpty()
-                    ? (Object) 1L
+                    ? (Object) (1 + (long) (numbers * spread(rows.size())))
                     : ArrayValue.of(results.stream().map(call -> call.evaluate(given)));
             rows.add(row);
         }
@@ -95,6 +99,11 @@ public final class StandInResults {
         return rows;
     }
 
+    /** Any run of these lies evenly between 0 and 1. */
+    private static double spread(int index) {
+        return index * GOLDEN_SECTION % 1;
+    }
+
     private static boolean needsNeighbours(WindowCall call) {
         return switch (call.kind()) {
             case SUM, MIN, MAX, FIRST, LAST -> true;
@@ -123,7 +132,7 @@ public final class StandInResults {
                 : 0;
         for (int index = 0; index < stretches.size(); index++) {
             Stretch stretch = stretches.get(index);
-            long earlier = Math.round(meanStep * stretch.unseen * (index * GOLDEN_SECTION % 1));
+            long earlier = Math.round(meanStep * stretch.unseen * spread(index));
             for (List<Object[]> rows : cutBy(stretch.rows, partition)) {
                 Object[] results = WindowSlice.compute(
                         function,
