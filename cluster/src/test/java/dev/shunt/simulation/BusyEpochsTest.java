@@ -1,6 +1,5 @@
 package dev.shunt.simulation;
 
-import org.junit.jupiter.params.provider.CsvSource;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.coordinator.term.Limits;
+import dev.shunt.engine.build.BuildStatus;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Client;
@@ -20,8 +20,10 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Epochs of writes take long and follow each other at once, as on many machines. */
@@ -39,16 +41,8 @@ class BusyEpochsTest {
     void noEpochThatAttachesTheOnlyStageUnderWayHasWrites() {
         keepBusy(ofMillis(1_200), true);
         cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(4));
-        var attaching = new ArrayList<ToWorker.RunEpoch>();
-        rehearsal.world.watch(new Observer() {
-            @Override
-            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
-                if (request instanceof ToWorker.RunEpoch epoch
-                        && !epoch.builds().agreed().computed().isEmpty()) {
-                    attaching.add(epoch);
-                }
-            }
-        });
+        List<ToWorker.RunEpoch> attaching =
+                watchEpochs(status -> !status.computed().isEmpty());
 
         MigrationReport report = rehearsal.migrate(Definition.PLAIN.toggle(Feature.OTHER_KEY));
 
@@ -62,16 +56,8 @@ class BusyEpochsTest {
     void writesGatherThroughAShortBuildButNotThroughALongOne(int millis, boolean computesWrites) {
         keepBusy(ofMillis(60), true);
         cluster.network.stall(ToWorker.SHUFFLE, ofMillis(millis));
-        var building = new ArrayList<ToWorker.RunEpoch>();
-        rehearsal.world.watch(new Observer() {
-            @Override
-            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
-                if (request instanceof ToWorker.RunEpoch epoch
-                        && !epoch.builds().agreed().running().isEmpty()) {
-                    building.add(epoch);
-                }
-            }
-        });
+        List<ToWorker.RunEpoch> building =
+                watchEpochs(status -> !status.running().isEmpty());
 
         MigrationReport report = rehearsal.migrate(Definition.PLAIN.toggle(Feature.OTHER_KEY));
         rehearsal.world.runFor(ofSeconds(2));
@@ -92,6 +78,20 @@ class BusyEpochsTest {
         MigrationReport report = rehearsal.migrate(Definition.PLAIN.toggle(Feature.OTHER_KEY));
 
         assertThat(report.estimate().upkeep().loadBefore()).isPositive();
+    }
+
+    private List<ToWorker.RunEpoch> watchEpochs(Predicate<BuildStatus> wanted) {
+        var epochs = new ArrayList<ToWorker.RunEpoch>();
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.RunEpoch epoch
+                        && wanted.test(epoch.builds().agreed())) {
+                    epochs.add(epoch);
+                }
+            }
+        });
+        return epochs;
     }
 
     /** Unless it {@code goesOnUnanswered}, the writer sends nothing before it has its answer. */

@@ -316,7 +316,8 @@ final class EpochDriver {
                         && !window.hasAFullEpoch()
                         && StagesFirst.letsWritesGather(
                                 now.minus(writesTakenAt), now.minus(writesComputedAt), window.fill(now)))
-                || building.filter(driver -> driver.goesBeforeWrites(pace.plainEpoch())).isPresent();
+                || building.filter(driver -> driver.goesBeforeWrites(pace.plainEpoch()))
+                        .isPresent();
     }
 
     private boolean hasGatheredEnough() {

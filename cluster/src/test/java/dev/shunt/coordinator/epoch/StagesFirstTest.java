@@ -19,6 +19,7 @@ class StagesFirstTest {
     void writesGatherOnlyWhileTheyAreYoungAndTheWindowHasRoom(int taken, int computed, double replay, boolean gathers) {
         var window = new WindowFill(0, 0.2, replay, Duration.ZERO, false);
 
-        assertThat(StagesFirst.letsWritesGather(ofMillis(taken), ofMillis(computed), window)).isEqualTo(gathers);
+        assertThat(StagesFirst.letsWritesGather(ofMillis(taken), ofMillis(computed), window))
+                .isEqualTo(gathers);
     }
 }
