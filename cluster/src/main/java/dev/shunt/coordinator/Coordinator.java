@@ -199,7 +199,7 @@ final class Coordinator {
         if (!term.ledger().committed().covers(point)) {
             throw LeaderTerm.notCoordinator();
         }
-        return CompletableFuture.completedFuture(term.ledger().isUnpublishedLargeLoad(point));
+        return CompletableFuture.completedFuture(term.ledger().loads().isUnpublishedLargeLoad(point));
     }
 
     CompletableFuture<Boolean> isAwaited(CommitPoint from) {

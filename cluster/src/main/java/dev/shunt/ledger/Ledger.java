@@ -1,12 +1,9 @@
 package dev.shunt.ledger;
 
 import dev.shunt.admin.DeclarationEdit;
-import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.algebra.ClockTables;
-import dev.shunt.change.Blocker;
 import dev.shunt.codec.Codec;
 import dev.shunt.database.CommitPoint;
-import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
@@ -16,19 +13,10 @@ import dev.shunt.dataflow.StoreId;
 import dev.shunt.log.LogApplier;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
-import dev.shunt.planner.Plan;
-import dev.shunt.planner.PlanFootprint;
-import dev.shunt.planner.tables.RefitPlanning;
-import dev.shunt.protocol.ChangeBlock;
 import dev.shunt.protocol.Interim;
-import dev.shunt.protocol.KeptFiles;
-import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadFile;
-import dev.shunt.protocol.LoadInProgress;
-import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.RowPrice;
-import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.WritePart;
 import dev.shunt.security.Users;
 import dev.shunt.topology.ClusterShape;
@@ -37,7 +25,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.util.Collections;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -88,6 +75,8 @@ public final class Ledger implements LogApplier {
             Map<String, DeclaredSink> sinks) {}
 
     private final Leadership leadership;
+    private final LoadView loads = new LoadView(this);
+    private final WriteView writes = new WriteView(this);
     private final FailedSteps failedSteps = new FailedSteps();
     private Optional<Savepoint> savepoint = Optional.empty();
     private ClusterState state = ClusterState.EMPTY;
@@ -127,6 +116,27 @@ public final class Ledger implements LogApplier {
         return settled;
     }
 
+    public LoadView loads() {
+        return loads;
+    }
+
+    public WriteView writes() {
+        return writes;
+    }
+
+    /** This and the next two are for the views, which hold the lock. It is ahead of {@link #state} within an entry. */
+    ClusterState current() {
+        return state;
+    }
+
+    Transactions transactions() {
+        return transactions;
+    }
+
+    TwinnedLoads twinned() {
+        return twinned;
+    }
+
     /** The test says whether the cluster begins with an {@link Import}, which its log may not show yet. */
     public synchronized void expectImportIf(BooleanSupplier test) {
         expectsImport = test;
@@ -146,7 +156,7 @@ public final class Ledger implements LogApplier {
     }
 
     private boolean isSaved() {
-        return !hasLargeLoad() && state.checkpoint().point().covers(committed());
+        return !loads.hasLargeLoad() && state.checkpoint().point().covers(committed());
     }
 
     /** It waits for an entry that is being applied, so that it is never behind {@link #state}. */
@@ -200,113 +210,15 @@ public final class Ledger implements LogApplier {
                 .orElse(state.published());
     }
 
-    /** The same for a change, to which an epoch in the middle of a load is of use only if that does not reach it. */
-    public synchronized Publication frontierFor(PlanFootprint footprint) {
-        return isReachedByLoad(footprint) ? state.published() : readable();
-    }
-
-    public synchronized boolean hasLargeLoad() {
-        return transactions.largeLoad().isPresent();
-    }
-
-    /** The one that has yet to enter the backlog whole. */
-    public synchronized Optional<LoadInProgress> largeLoad() {
-        return transactions.largeLoad().flatMap(LargeLoad::progress);
-    }
-
     /** Whether one has begun by this point, which no checkpoint has passed, and ends after it. */
     public synchronized boolean isWithinLargeLoad(CommitPoint point) {
         return transactions.backlog().loadAt(point).isPresent();
     }
 
-    /** Those of the large load. It is the same object for as long as they stay the same. */
-    public synchronized Optional<LoadLocks> locks() {
-        return transactions.locks();
-    }
-
-    /** Those of these keys of the large load that no later write has deleted. Empty if that is not known any more. */
-    public synchronized Optional<long[]> undeletedKeysOf(long load, long[] hashes) {
-        return transactions
-                .largeLoad()
-                .filter(large -> large.locks().load() == load)
-                .flatMap(large -> large.undeleted(hashes));
-    }
-
-    /** The number of the one that took its place just after this point. */
-    public synchronized Optional<Long> unpublishedLargeLoadAfter(CommitPoint from) {
-        return twinned.all().stream()
-                .filter(twins -> twins.from().equals(from))
-                .map(Twins::load)
-                .findFirst();
-    }
-
-    /** All the pieces of the transaction, if the part would commit it now unless one of its keys were locked. */
-    public synchronized Optional<List<ChangeBlock>> blocksCommittedBy(WritePart part) {
-        return transactions.blocksCommittedBy(part);
-    }
-
-    /** Whether reads use the epoch before the large load, which a new generation would not have. */
-    public synchronized boolean needsEpochBeforeLoad() {
-        return reservingLoad().isPresent();
-    }
-
-    /**
-     * Whether it was built too late to have the twins that it needs, so that its version must not be read until a large load
-     * has ended. One that the load does not reach needs none. But a load that has reserved its place must first read its
-     * rows, which it can only for as long as the versions are those of the epoch before it.
-     */
-    public synchronized boolean lacksTwins(Migration migration) {
-        return twinned.all().stream()
-                .filter(twins -> !twins.migrations().contains(migration.id()))
-                .anyMatch(twins ->
-                        twins.reach(migration.footprint()) || reservingLoad().equals(Optional.of(twins.load())));
-    }
-
-    /** Whether its swap must wait for the end of a large load. One that only renames or computes on read need not. */
-    public synchronized boolean swapAwaitsLoad(RunningMigration ready) {
-        return swapAwaitsTwins(ready.migration())
-                || !loadRoundOutlasts(() -> state.journal().versionAfter(ready).dataflow());
-    }
-
-    private boolean swapAwaitsTwins(Migration migration) {
+    boolean swapAwaitsTwins(Migration migration) {
         return migration.needsFilling()
-                ? lacksTwins(migration)
+                ? loads.lacksTwins(migration)
                 : twinned.all().stream().anyMatch(twins -> twins.areNeededBy(migration, state.journal()));
-    }
-
-    /** If there is a large load that cannot be read yet.  */
-    private boolean isReachedByLoad(PlanFootprint footprint) {
-        return twinned.all().isEmpty() || twinned.all().stream().anyMatch(twins -> twins.reach(footprint));
-    }
-
-    /** The same stores, with its origin in the place of each twin. Twins that have gone are left out. */
-    public synchronized List<StoreId> originsOf(List<StoreId> stores) {
-        return stores.stream()
-                .flatMap(store -> twinned.originOf(store).stream())
-                .distinct()
-                .toList();
-    }
-
-    /** It may have entered the backlog whole. */
-    public synchronized boolean hasUnpublishedLargeLoad() {
-        return hasLargeLoad()
-                || interim.isPresent()
-                || transactions.backlog().hasLargeLoadAfter(state.published().point());
-    }
-
-    /** What a migration must wait for besides other migrations. */
-    public synchronized List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request, Plan plan) {
-        return loadRoundOutlasts(plan::transition) ? loadInTheWayOf(claim, request) : List.of(Blocker.LARGE_LOAD);
-    }
-
-    private synchronized List<Blocker> loadInTheWayOf(Claim claim, PlanRequest request) {
-        return claim.waitsForLoad(request, isReachedByLoad(claim.footprint())) && hasUnpublishedLargeLoad()
-                ? List.of(Blocker.LARGE_LOAD)
-                : List.of();
-    }
-
-    public List<Blocker> loadInTheWayOf(QueuedMigration entry) {
-        return loadInTheWayOf(entry.claim(), entry.request());
     }
 
     /** Present while stores are behind the large load. */
@@ -319,7 +231,7 @@ public final class Ledger implements LogApplier {
      * freeze, whose replay would need those stores as they were before.
      */
     public synchronized List<StoreId> storesForALoadRound() {
-        return largeLoad()
+        return loads.largeLoad()
                 .filter(load -> featureLevel() >= SetAside.Round.LEVEL
                         && loadRound().isEmpty()
                         && transactions.canAdvanceLoad()
@@ -330,181 +242,23 @@ public final class Ledger implements LogApplier {
                 .orElse(List.of());
     }
 
-    private boolean loadRoundOutlasts(Supplier<Dataflow> next) {
+    boolean loadRoundOutlasts(Supplier<Dataflow> next) {
         return loadRound()
                 .map(round -> round.outlasts(state.journal().dataflow(), next.get()))
                 .orElse(true);
-    }
-
-    /**
-     * Whether a queued migration waits for loads alone. No new one may begin then, or its turn might never come. During an
-     * import it waits for that too, which consists of loads.
-     */
-    public boolean hasMigrationWaitingForLoads() {
-        Journal journal = settled.journal();
-        return hasReached(Import.Stage.OVER)
-                && journal.queue().entries().stream()
-                        .anyMatch(entry -> entry.claim().waitsForLoad(entry.request(), true)
-                                && journal.blockersOf(entry.id(), entry.claim()).isEmpty());
-    }
-
-    public synchronized boolean canAdvanceLoad() {
-        return transactions.canAdvanceLoad()
-                && loadRound().flatMap(LoadRound::startsAt).isEmpty();
-    }
-
-    /** The open load for whose rows later writes are waiting, if there is one. */
-    public synchronized Optional<Long> reservingLoad() {
-        return transactions.reservingLoad();
-    }
-
-    /** The rows of the large load that have yet to enter the backlog. */
-    public synchronized long queuedRows() {
-        return transactions.largeLoad().map(LargeLoad::queuedRows).orElse(0L);
-    }
-
-    /**
-     * Whether a large load keeps this part from being taken now, though others may be.
-     *
-     * @param largeRows as in {@link Step.AcceptWrites}
-     */
-    public synchronized boolean holdsBack(WritePart part, long largeRows) {
-        return transactions.mustWait(part, largeRows);
-    }
-
-    /** All that were ever written or deleted. */
-    public synchronized long committedRows() {
-        return transactions.backlog().totalRows();
     }
 
     public synchronized CommitPoint committed() {
         return transactions.backlog().end();
     }
 
-    /** Empty if a checkpoint has passed {@code from}, which only a later generation can have made. */
-    public synchronized Optional<Work> workAfter(CommitPoint from, long maxRows, long maxBytes) {
-        return workBetween(from, committed(), maxRows, maxBytes);
-    }
-
-    /** The same, for an epoch that must not go beyond {@code limit}. */
-    public synchronized Optional<Work> workBetween(CommitPoint from, CommitPoint limit, long maxRows, long maxBytes) {
-        // Views must stop exactly at their freeze, in a replay too: the writes up to it go through the live dataflow.
-        Optional<CommitPoint> freezeAhead =
-                state.journal().freeze().map(Freeze::point).filter(point -> !from.covers(point));
-        Journal journal = freezeAhead.isPresent() ? state.journal().beforeFreeze() : state.journal();
-        CommitPoint to = Collections.min(List.of(
-                limit,
-                freezeAhead.orElse(committed()),
-                setAside.freezeAfter(from).orElse(limit)));
-        return transactions
-                .backlog()
-                .between(from, to, maxRows, maxBytes)
-                .map(writes -> new Work(
-                        writes,
-                        journal,
-                        setAside.inForceAfter(from),
-                        writes.load().flatMap(twinned::of)));
-    }
-
-    /** The writes in the backlog after a point, in the order in which they will be computed. Empty if a checkpoint has passed it. */
-    public synchronized Optional<List<Portion>> portionsAfter(CommitPoint point) {
-        return transactions.backlog().after(point).map(Stream::toList);
-    }
-
     public synchronized List<RowPrice> rowPrices() {
         return rowPrices;
     }
 
-    public synchronized long unpublishedRows() {
-        return rowsAfter(latest().point());
-    }
-
-    /** Whether any load is under way in parts, has reserved its place, or has rows after the point. */
-    public synchronized boolean hasLoadsAfter(CommitPoint point) {
-        return hasLargeLoad()
-                || locks().isPresent()
-                || transactions.backlog().loadAt(point).isPresent()
-                || transactions.backlog().hasLargeLoadAfter(point)
-                || transactions.backlog().filedRowsAfter(point) > 0;
-    }
-
-    public synchronized long unpublishedFiledRows() {
-        return transactions.backlog().filedRowsAfter(latest().point());
-    }
-
-    /** The part of {@link #unpublishedFiledRows} that is of large loads. */
-    public synchronized long unpublishedLargeLoadRows() {
-        return transactions.backlog().largeLoadRowsBetween(latest().point(), committed());
-    }
-
-    /** Whether the transaction that was committed at this point is a large load that cannot be read yet. */
-    public synchronized boolean isUnpublishedLargeLoad(CommitPoint point) {
-        // A checkpoint may have passed its end while reads still use its twins.
-        if (twinned.all().stream().anyMatch(twins -> twins.from().position() + 1 == point.position())) {
-            return true;
-        }
-        CommitPoint checkpointed = state.checkpoint().point();
-        return !state.published().point().covers(point)
-                && transactions
-                        .backlog()
-                        .loadAt(Collections.max(List.of(point, checkpointed)))
-                        .filter(load -> load.from().position() + 1 == point.position())
-                        .isPresent();
-    }
-
-    public synchronized List<Long> openLoads() {
-        return transactions.loads().save().open();
-    }
-
-    /** The keys written to each table after its point, up to {@link #committed}. */
-    public synchronized ToCoordinator.RecentWrites writesAfter(Map<StoreId, CommitPoint> points, boolean paused) {
-        return new ToCoordinator.RecentWrites(transactions.recentKeys().after(points), committed(), paused);
-    }
-
-    /** See {@link Transactions#mayHaveBeenReplaced}. */
-    public synchronized boolean mayHaveBeenReplaced(KeysRead counted) {
-        return transactions.mayHaveBeenReplaced(counted);
-    }
-
-    /** See {@link Transactions#mayHaveBeenLoaded}. */
-    public synchronized boolean mayHaveBeenLoaded(KeysRead keys) {
-        return transactions.mayHaveBeenLoaded(keys);
-    }
-
-    public synchronized KeptFiles keptFiles() {
-        return transactions.keptFiles();
-    }
-
-    /** Those of the committed loads that no checkpoint holds. */
-    public synchronized List<LoadFile> files() {
-        return transactions.files().distinct().toList();
-    }
-
-    /** Of the committed loads. Neither a commit nor a change of the nodes takes effect if it would make this false. */
-    public synchronized boolean filesAreDurableIn(ClusterShape shape) {
-        return transactions.files().allMatch(file -> file.isDurableIn(shape));
-    }
-
-    public synchronized long rowsAfter(CommitPoint point) {
-        return transactions.backlog().rowsAfter(point);
-    }
-
-    /** {@link #heldBytes} after the last whole entry. It takes no lock. */
+    /** {@link WriteView#heldBytes} after the last whole entry. It takes no lock. */
     public long recentlyHeldBytes() {
         return settledHeldBytes;
-    }
-
-    /** The memory that writes take on every voter, or will once all their pieces have come. */
-    public synchronized long heldBytes() {
-        return transactions.backlog().bytes()
-                + transactions.reservedBytes()
-                + overwrittenBytes()
-                + transactions.largeLoad().map(LargeLoad::queuedBytes).orElse(0L);
-    }
-
-    /** The part of that which stays until the large load has ended; see {@link Overwrites}. */
-    public synchronized long overwrittenBytes() {
-        return transactions.largeLoad().map(LargeLoad::overwrittenBytes).orElse(0L);
     }
 
     /** As of {@link #committed}. */
@@ -517,10 +271,6 @@ public final class Ledger implements LogApplier {
         return point.covers(state.checkpoint().point()) && committed().covers(point)
                 ? Optional.of(transactions.sourceOffsetsAt(point))
                 : Optional.empty();
-    }
-
-    public synchronized List<WritePart.Id> unfinishedWrites() {
-        return transactions.unfinished();
     }
 
     @Override
@@ -557,7 +307,7 @@ public final class Ledger implements LogApplier {
 
     private Verdict applyAndReview(long term, Entry entry) {
         ClusterState before = state;
-        boolean wasLoading = hasLargeLoad();
+        boolean wasLoading = loads.hasLargeLoad();
         Verdict verdict = apply(term, entry);
         if (verdict.applied()) {
             reviewTwins(before, wasLoading);
@@ -581,8 +331,9 @@ public final class Ledger implements LogApplier {
             }
         }
         if (!wasLoading) {
-            locks().ifPresent(held ->
-                    twinned = twinned.with(held.load(), largeLoad().orElseThrow(), journal, setAside, featureLevel));
+            loads.locks()
+                    .ifPresent(held -> twinned = twinned.with(
+                            held.load(), loads.largeLoad().orElseThrow(), journal, setAside, featureLevel));
         }
     }
 
@@ -620,7 +371,8 @@ public final class Ledger implements LogApplier {
             case Step.AbandonLoad(long load) -> transactions.abandonLoad(load) ? Verdict.APPLIED : Verdict.VOID;
             case Step.BeginImport step -> begin(step);
             case Step.EndImport step -> end(step);
-            case Step.Reshape(ClusterShape shape) -> moveTo(state.reshape(shape).filter(_ -> filesAreDurableIn(shape)));
+            case Step.Reshape(ClusterShape shape) ->
+                moveTo(state.reshape(shape).filter(_ -> loads.filesAreDurableIn(shape)));
             case Step.ChangeUsers(Users users) -> moveTo(state.replaceUsers(users.version() - 1, users));
             case Step.AdoptUsers(long replaced, Users users) -> moveTo(state.replaceUsers(replaced, users));
             case Step.ChangeSinks step -> {
@@ -730,49 +482,7 @@ public final class Ledger implements LogApplier {
     }
 
     private boolean mayRefitTables(RunningMigration ready) {
-        return hasSettledTablesOf(ready) && misfitIn(ready).isEmpty();
-    }
-
-    /**
-     * Whether every write to the tables that a migration tests or copies has been through its checks, and is in a checkpoint. A
-     * replay runs under the version that is live by then, which would drop such a write, or take it for one that fits.
-     */
-    public synchronized boolean hasSettledTablesOf(RunningMigration ready) {
-        Set<StoreId> tables = RefitPlanning.tablesReadBy(ready.plan());
-        if (tables.isEmpty()) {
-            return true;
-        }
-        Publication published = state.published();
-        long id = ready.migration().id();
-        CommitPoint settledUpTo =
-                Collections.min(List.of(published.point(), state.checkpoint().point()));
-        Set<StoreId> checks = RefitPlanning.checksOf(ready.plan());
-        return published.epoch().generation() == state.generation().number()
-                && (published.filled().contains(id) || published.held().contains(id))
-                && setAside.all().stream().allMatch(group -> Collections.disjoint(group.stores(), checks))
-                && !hasUnpublishedLargeLoad()
-                && !mayHaveWritesAfter(settledUpTo, tables);
-    }
-
-    /** The row that keeps one of a migration's tables from its next definition, as of the frontier. */
-    public synchronized Optional<String> misfitIn(RunningMigration ready) {
-        Set<StoreId> checks = RefitPlanning.checksOf(ready.plan());
-        var byTable = new LinkedHashMap<String, List<StoreId>>();
-        ready.plan()
-                .work()
-                .forEach((name, work) -> byTable.put(
-                        name, work.checks().stream().filter(checks::contains).toList()));
-        return Migration.describe(byTable, state.published().failures());
-    }
-
-    /** The slices of a large load come long after its commit, so any such load counts. */
-    public synchronized boolean mayHaveWritesAfter(CommitPoint point, Set<StoreId> tables) {
-        return transactions.backlog().hasLargeLoadAfter(point)
-                || transactions.backlog().loadAt(point).isPresent()
-                || !transactions
-                        .recentKeys()
-                        .after(tables.stream().collect(Collectors.toMap(table -> table, _ -> point)))
-                        .isEmpty();
+        return writes.hasSettledTablesOf(ready) && writes.misfitIn(ready).isEmpty();
     }
 
     /** Shards that are beyond the freeze, in the middle of a transaction, can come back to it only from a checkpoint. */
@@ -787,7 +497,7 @@ public final class Ledger implements LogApplier {
 
     private Verdict begin(Step.BeginLoadRound step) {
         List<StoreId> stores = storesForALoadRound();
-        if (stores.isEmpty() || !largeLoad().orElseThrow().from().equals(step.from())) {
+        if (stores.isEmpty() || !loads.largeLoad().orElseThrow().from().equals(step.from())) {
             return Verdict.VOID;
         }
         Journal journal = state.journal();
@@ -897,7 +607,7 @@ public final class Ledger implements LogApplier {
      * overtaken since its admission is void, and will be queued.
      */
     private Verdict begin(Step.BeginMigration step) {
-        if (step.migration().plan().rebuild().isPresent() && hasLargeLoad()) {
+        if (step.migration().plan().rebuild().isPresent() && loads.hasLargeLoad()) {
             return Verdict.VOID;
         }
         return moveTo(
@@ -991,7 +701,7 @@ public final class Ledger implements LogApplier {
 
     private void settle() {
         settled = state;
-        settledHeldBytes = heldBytes();
+        settledHeldBytes = writes.heldBytes();
     }
 
     private void restore(Saved saved) {

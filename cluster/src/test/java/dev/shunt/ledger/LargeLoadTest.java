@@ -64,7 +64,7 @@ class LargeLoadTest {
                 .isEqualTo(BEHIND);
         commitLoad(open(4), 1, delete(TABLE, 21), delete(TABLE, 30));
 
-        assertThat(ledger.keptFiles().keeps(new LoadFile.Name(4, 0))).isTrue();
+        assertThat(ledger.loads().keptFiles().keeps(new LoadFile.Name(4, 0))).isTrue();
         apply(new Step.AdvanceLoad(Long.MAX_VALUE));
         assertThat(nextEpoch()).containsExactly("file 4/0", "file 1/0", "file 1/1", "file 1/2", "readable");
     }
@@ -108,16 +108,17 @@ class LargeLoadTest {
                 IntStream.range(0, 100).mapToObj(key -> delete(TABLE, key)).toArray(RowChange[]::new));
 
         apply(new Step.AdvanceLoad(30));
-        assertThat(ledger.unpublishedLargeLoadRows()).isEqualTo(30);
-        assertThat(ledger.queuedRows()).isEqualTo(170);
-        assertThat(ledger.files()).hasSize(2);
-        while (ledger.canAdvanceLoad()) {
+        assertThat(ledger.loads().unpublishedLargeLoadRows()).isEqualTo(30);
+        assertThat(ledger.loads().queuedRows()).isEqualTo(170);
+        assertThat(ledger.loads().files()).hasSize(2);
+        while (ledger.loads().canAdvanceLoad()) {
             apply(new Step.AdvanceLoad(30));
         }
 
         write(KeysRead.NONE, delete(TABLE, 15));
         var keys = new ArrayList<Integer>();
-        for (Portion portion : ledger.workAfter(computed, Long.MAX_VALUE, Long.MAX_VALUE)
+        for (Portion portion : ledger.writes()
+                .workAfter(computed, Long.MAX_VALUE, Long.MAX_VALUE)
                 .orElseThrow()
                 .writes()
                 .portions()) {
@@ -133,7 +134,8 @@ class LargeLoadTest {
 
     /** Its changes and files in order, and what kind of point it ends at. */
     private List<String> nextEpoch() {
-        Stretch epoch = ledger.workAfter(computed, Long.MAX_VALUE, Long.MAX_VALUE)
+        Stretch epoch = ledger.writes()
+                .workAfter(computed, Long.MAX_VALUE, Long.MAX_VALUE)
                 .orElseThrow()
                 .writes();
         computed = epoch.end();

@@ -118,12 +118,14 @@ class LedgerTest {
         write(part(1, 0, "a", Optional.empty()));
         write(part(1, 1, "b", Optional.empty()));
         write(part(1, 2, "c", Optional.of(BLIND)));
-        assertThat(ledger.workAfter(CommitPoint.START, 2, Long.MAX_VALUE)
+        assertThat(ledger.writes()
+                        .workAfter(CommitPoint.START, 2, Long.MAX_VALUE)
                         .orElseThrow()
                         .writes()
                         .endsTransaction())
                 .isFalse();
-        Stretch whole = ledger.workAfter(CommitPoint.START, 9, Long.MAX_VALUE)
+        Stretch whole = ledger.writes()
+                .workAfter(CommitPoint.START, 9, Long.MAX_VALUE)
                 .orElseThrow()
                 .writes();
         assertThat(whole.rows()).isEqualTo(3);
@@ -255,7 +257,7 @@ class LedgerTest {
         ledger.snapshot().writeTo(snapshot);
         restart();
 
-        assertThat(ledger.heldBytes()).isGreaterThan(800_000);
+        assertThat(ledger.writes().heldBytes()).isGreaterThan(800_000);
         assertThat(ledger.snapshot().digest()).isEqualTo(digest);
         assertThat(ledger.replayBytes(entry)).isGreaterThan(800_000);
         assertThat(entry.length + snapshot.size()).isLessThan(20_000);
@@ -289,7 +291,8 @@ class LedgerTest {
                                         .contains(new String(stored, StandardCharsets.ISO_8859_1))
                                 && bytes.length < stored.length + 20_000)
                         .isTrue());
-        assertThat(ledger.portionsAfter(CommitPoint.START)
+        assertThat(ledger.writes()
+                        .portionsAfter(CommitPoint.START)
                         .orElseThrow()
                         .getLast()
                         .changes()
@@ -297,7 +300,7 @@ class LedgerTest {
                 .isEqualTo(plain.changes().bytes());
         assertThat(ledger.snapshot().digest()).isEqualTo(digest);
         assertThat(ledger.replayBytes(entry)).isGreaterThan(5_000_000);
-        assertThat(ledger.heldBytes()).isGreaterThanOrEqualTo(changes.heldBytes());
+        assertThat(ledger.writes().heldBytes()).isGreaterThanOrEqualTo(changes.heldBytes());
     }
 
     @Test
@@ -340,14 +343,15 @@ class LedgerTest {
         write(part(2, 0, "b", Optional.of(BLIND)));
 
         Ledger.Work before =
-                ledger.workAfter(CommitPoint.START, 9, Long.MAX_VALUE).orElseThrow();
+                ledger.writes().workAfter(CommitPoint.START, 9, Long.MAX_VALUE).orElseThrow();
         assertThat(before.writes().end()).isEqualTo(new CommitPoint(1));
         assertThat(before.journal().dataflow())
                 .isEqualTo(before.journal().live().dataflow());
         assertThat(before.journal().freeze()).isEmpty();
 
-        Ledger.Work after =
-                ledger.workAfter(before.writes().end(), 9, Long.MAX_VALUE).orElseThrow();
+        Ledger.Work after = ledger.writes()
+                .workAfter(before.writes().end(), 9, Long.MAX_VALUE)
+                .orElseThrow();
         assertThat(after.writes().end()).isEqualTo(new CommitPoint(2));
         assertThat(after.journal().freeze().orElseThrow().point()).isEqualTo(new CommitPoint(1));
     }
@@ -361,18 +365,18 @@ class LedgerTest {
         apply(TERM, new Step.ReserveLoad(1, List.of(KeyBounds.ofWholeTable(TABLE))));
 
         assertThat(apply(TERM, rebuild).applied()).isFalse();
-        assertThat(ledger.reservingLoad()).contains(1L);
+        assertThat(ledger.loads().reservingLoad()).contains(1L);
     }
 
     @Test
     void aQueuedRebuildHoldsLargeLoadsBackUnlessTheyAreOfAnImportThatItWaitsFor() {
         beginRebuild();
         apply(TERM, new Step.Requeue(2, "it begins again", 0));
-        assertThat(ledger.hasMigrationWaitingForLoads()).isTrue();
+        assertThat(ledger.loads().hasMigrationWaitingForLoads()).isTrue();
 
         ledger.expectImportIf(() -> true);
 
-        assertThat(ledger.hasMigrationWaitingForLoads()).isFalse();
+        assertThat(ledger.loads().hasMigrationWaitingForLoads()).isFalse();
     }
 
     @Test

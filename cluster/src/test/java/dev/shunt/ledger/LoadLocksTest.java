@@ -157,8 +157,8 @@ class LoadLocksTest {
     private List<Integer> rowsAppliedAgain() {
         CommitPoint before = ledger.committed();
         apply(new Step.AdvanceLoad(Long.MAX_VALUE));
-        assertThat(ledger.hasLargeLoad()).isFalse();
-        return ledger.portionsAfter(before).orElseThrow().stream()
+        assertThat(ledger.loads().hasLargeLoad()).isFalse();
+        return ledger.writes().portionsAfter(before).orElseThrow().stream()
                 .dropWhile(portion -> portion.files().isEmpty())
                 .map(Portion::changes)
                 .<RowChange>mapMulti(ChangeBlock::forEach)

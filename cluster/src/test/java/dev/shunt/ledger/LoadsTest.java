@@ -49,11 +49,11 @@ class LoadsTest {
     @Test
     void anAbandonedLoadCannotCommitOrBeOpenedAgainAsItsFilesMayBeGone() {
         apply(new Step.OpenLoad(1));
-        assertThat(ledger.keptFiles().keeps(new LoadFile.Name(1, 0))).isTrue();
+        assertThat(ledger.loads().keptFiles().keeps(new LoadFile.Name(1, 0))).isTrue();
         apply(new Step.AbandonLoad(1));
 
-        assertThat(ledger.keptFiles().keeps(new LoadFile.Name(1, 0))).isFalse();
-        assertThat(ledger.keptFiles().keeps(new LoadFile.Name(2, 0))).isTrue();
+        assertThat(ledger.loads().keptFiles().keeps(new LoadFile.Name(1, 0))).isFalse();
+        assertThat(ledger.loads().keptFiles().keeps(new LoadFile.Name(2, 0))).isTrue();
         assertThat(apply(new Step.OpenLoad(1)).applied()).isFalse();
         assertThat(commitLoad(STAYING_HOLDERS)).isEqualTo(new Outcome.LoadLost());
     }
@@ -84,11 +84,14 @@ class LoadsTest {
         apply(new Step.OpenLoad(1));
         commitLoad(STAYING_HOLDERS);
 
-        Stretch first = ledger.workAfter(CommitPoint.START, 150, Long.MAX_VALUE)
+        Stretch first = ledger.writes()
+                .workAfter(CommitPoint.START, 150, Long.MAX_VALUE)
                 .orElseThrow()
                 .writes();
-        Stretch second =
-                ledger.workAfter(first.end(), 150, Long.MAX_VALUE).orElseThrow().writes();
+        Stretch second = ledger.writes()
+                .workAfter(first.end(), 150, Long.MAX_VALUE)
+                .orElseThrow()
+                .writes();
 
         assertThat(List.of(first.rows(), second.rows())).containsExactly(1L, 200L);
         assertThat(List.of(first.endsTransaction(), second.endsTransaction())).containsExactly(true, false);
@@ -156,8 +159,8 @@ class LoadsTest {
                 keys(false, 0, 9), new KeysRead(List.of(wholeTable), new long[0], new long[0]), Optional.empty());
         commitRow(KeysRead.NONE);
         assertThat(commit(ChangeBlock.EMPTY, counted)).isEqualTo(new Outcome.Recount());
-        assertThat(ledger.mayHaveBeenReplaced(read(TABLE, 1))).isTrue();
-        assertThat(ledger.mayHaveBeenReplaced(read(TABLE, 2))).isFalse();
+        assertThat(ledger.writes().mayHaveBeenReplaced(read(TABLE, 1))).isTrue();
+        assertThat(ledger.writes().mayHaveBeenReplaced(read(TABLE, 2))).isFalse();
     }
 
     @Test
@@ -191,10 +194,10 @@ class LoadsTest {
         apply(new Step.OpenLoad(1));
         commitLoad(STAYING_HOLDERS, keys(withHashes, 10, 20));
         commitRow(KeysRead.NONE);
-        assertThat(ledger.mayHaveBeenLoaded(read(TABLE, 10))).isTrue();
-        assertThat(ledger.mayHaveBeenLoaded(read(TABLE, 15))).isEqualTo(!withHashes);
-        assertThat(ledger.mayHaveBeenLoaded(read(TABLE, 1))).isFalse();
-        assertThat(ledger.mayHaveBeenLoaded(read(new StoreId(2), 10))).isFalse();
+        assertThat(ledger.loads().mayHaveBeenLoaded(read(TABLE, 10))).isTrue();
+        assertThat(ledger.loads().mayHaveBeenLoaded(read(TABLE, 15))).isEqualTo(!withHashes);
+        assertThat(ledger.loads().mayHaveBeenLoaded(read(TABLE, 1))).isFalse();
+        assertThat(ledger.loads().mayHaveBeenLoaded(read(new StoreId(2), 10))).isFalse();
     }
 
     private void reachLevelFive() {

@@ -62,7 +62,9 @@ class BesideALoadTest {
         assertThat(cluster.log.witness().latest().point().covers(written.point()))
                 .isTrue();
         rehearsal.world.runUntil(
-                "the load's end", Calm.PATIENCE, () -> !cluster.log.witness().hasUnpublishedLargeLoad());
+                "the load's end",
+                Calm.PATIENCE,
+                () -> !cluster.log.witness().loads().hasUnpublishedLargeLoad());
         rehearsal.world.runFor(Rehearsal.FRESHNESS);
         rehearsal.await(subscriber.catchUp(client));
         assertThat(subscriber.hasReached(position)).isTrue();
@@ -87,7 +89,7 @@ class BesideALoadTest {
         var _ = subscriber.catchUp(client);
         rehearsal.world.runFor(Rehearsal.FRESHNESS);
 
-        assertThat(cluster.log.witness().hasUnpublishedLargeLoad()).isTrue();
+        assertThat(cluster.log.witness().loads().hasUnpublishedLargeLoad()).isTrue();
         var position = new ChangePosition(
                 cluster.state().journal().live().number(), written.point().position());
         promised(() -> assertThat(subscriber.hasReached(position)).isTrue());
@@ -115,9 +117,11 @@ class BesideALoadTest {
         rehearsal.world.runFor(ofSeconds(15));
 
         assertAllFollow(subscribers);
-        assertThat(cluster.log.witness().hasUnpublishedLargeLoad()).isTrue();
+        assertThat(cluster.log.witness().loads().hasUnpublishedLargeLoad()).isTrue();
         rehearsal.world.runUntil(
-                "the load's end", Calm.PATIENCE, () -> !cluster.log.witness().hasUnpublishedLargeLoad());
+                "the load's end",
+                Calm.PATIENCE,
+                () -> !cluster.log.witness().loads().hasUnpublishedLargeLoad());
         assertAllFollow(subscribers);
     }
 
@@ -184,7 +188,7 @@ class BesideALoadTest {
             assertThat(ask.apply(999).changes()).isPresent();
             rehearsal.world.runFor(ofMillis(100));
         }
-        assertThat(cluster.log.witness().hasUnpublishedLargeLoad()).isFalse();
+        assertThat(cluster.log.witness().loads().hasUnpublishedLargeLoad()).isFalse();
     }
 
     private Client.Reading beginTheLoad() {
@@ -197,7 +201,7 @@ class BesideALoadTest {
                 .mapToObj(id -> new Put("orders", id, List.of(id % 8, 1 + id % 99, 1), 1))
                 .toList();
         rehearsal.await(client.load(basis, orders));
-        assertThat(cluster.log.witness().hasUnpublishedLargeLoad()).isTrue();
+        assertThat(cluster.log.witness().loads().hasUnpublishedLargeLoad()).isTrue();
         return basis;
     }
 }

@@ -87,8 +87,8 @@ final class Calm {
         eventually("a tidy cluster", Duration.ZERO, () -> {
             writeUnderARead();
             world.runFor(QUIET);
-            var leaks = new ArrayList<Object>(cluster.log.witness().unfinishedWrites());
-            leaks.addAll(cluster.log.witness().openLoads());
+            var leaks = new ArrayList<Object>(cluster.log.witness().writes().unfinishedWrites());
+            leaks.addAll(cluster.log.witness().loads().openLoads());
             for (NodeId node : cluster.nodes()) {
                 leaks.addAll(
                         Leaks.on(node, cluster.disk(node), cluster.member(node).replicas(), cluster.state()));

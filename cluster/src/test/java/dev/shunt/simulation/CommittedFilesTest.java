@@ -122,7 +122,7 @@ class CommittedFilesTest implements Observer {
     }
 
     private boolean isNeeded(LoadFile file) {
-        return cluster.log.witness().keptFiles().keeps(file.name());
+        return cluster.log.witness().loads().keptFiles().keeps(file.name());
     }
 
     private void finish() {

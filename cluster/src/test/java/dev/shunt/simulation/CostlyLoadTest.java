@@ -117,13 +117,13 @@ class CostlyLoadTest {
     @Test
     void aLoadOfRowsThatHaveBeenCheapIsTakenWhole() {
         CommitPoint first = pointOf(client().load(basis, orders(FIRST_KEY, 1_000)));
-        assertThat(ledger().isUnpublishedLargeLoad(first)).isTrue();
+        assertThat(ledger().loads().isUnpublishedLargeLoad(first)).isTrue();
         awaitReadable(first);
-        assertThat(ledger().isUnpublishedLargeLoad(first)).isFalse();
+        assertThat(ledger().loads().isUnpublishedLargeLoad(first)).isFalse();
 
         pointOf(client().load(basis, orders(FIRST_KEY, 300)));
 
-        assertThat(ledger().hasUnpublishedLargeLoad()).isFalse();
+        assertThat(ledger().loads().hasUnpublishedLargeLoad()).isFalse();
     }
 
     @Test
@@ -134,7 +134,8 @@ class CostlyLoadTest {
                 .toList();
 
         Duration longest = Duration.ZERO;
-        while (!loads.stream().allMatch(CompletableFuture::isDone) || ledger().unpublishedFiledRows() > 0) {
+        while (!loads.stream().allMatch(CompletableFuture::isDone)
+                || ledger().loads().unpublishedFiledRows() > 0) {
             longest = Collections.max(List.of(longest, writeUntilSeen()));
         }
 
@@ -832,7 +833,8 @@ class CostlyLoadTest {
             @Override
             public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
                 if (request instanceof ToWorker.RunEpoch epoch) {
-                    endsTheLoad = epoch.loadKeptFromTwins().isEmpty() && !ledger().hasLargeLoad();
+                    endsTheLoad = epoch.loadKeptFromTwins().isEmpty()
+                            && !ledger().loads().hasLargeLoad();
                 }
             }
 
@@ -889,7 +891,8 @@ class CostlyLoadTest {
         world.runFor(ofMillis(millisBeforeTheLoad));
         CommitPoint load = costlyLoad(ALWAYS_LARGE_ROWS + 100);
         world.runUntil("its catching up", PATIENCE, () -> !isBehind.getAsBoolean());
-        boolean lacksTwins = ledger().lacksTwins(
+        boolean lacksTwins = ledger().loads()
+                .lacksTwins(
                         cluster.state().journal().running(hold).orElseThrow().migration());
 
         CompletableFuture<MigrationReport> promoted = cluster.operator.promote(hold);

@@ -85,7 +85,10 @@ class FailoverAtFullRateTest {
                 PATIENCE,
                 () -> cluster.state().generation().leaders().contains(victim));
 
-        assertThat(cluster.log.witness().rowsAfter(cluster.state().checkpoint().point()))
+        assertThat(cluster.log
+                        .witness()
+                        .writes()
+                        .rowsAfter(cluster.state().checkpoint().point()))
                 .isLessThan(2 * ROWS_A_SECOND);
     }
 

@@ -30,13 +30,13 @@ class HalfSentWriteTest {
         cluster.audits.writes().sent(id, List.of(), 2);
         var first = new WritePart(id, 1, 0, 100, ChangeBlock.EMPTY, Optional.empty());
         world.await("a piece", Calm.PATIENCE, cluster.network.at(leader).call(leader, ToCoordinator.WRITE, first));
-        assertThat(cluster.log.witness().unfinishedWrites()).contains(id);
+        assertThat(cluster.log.witness().writes().unfinishedWrites()).contains(id);
 
         for (int round = 0; round < 40; round++) {
             world.await("a write", Calm.PATIENCE, cluster.operator.writeSome(cluster.rows));
             world.runFor(Duration.ofSeconds(1));
         }
 
-        assertThat(cluster.log.witness().unfinishedWrites()).doesNotContain(id);
+        assertThat(cluster.log.witness().writes().unfinishedWrites()).doesNotContain(id);
     }
 }

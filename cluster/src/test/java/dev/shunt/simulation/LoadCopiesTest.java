@@ -121,7 +121,7 @@ class LoadCopiesTest {
     @Test
     void copiesThatAreLostWhileTheCommitWaitsAreMadeAgain() {
         assertThat(commitAfterLosing(2)).isInstanceOf(Outcome.Committed.class);
-        LoadFile file = cluster.log.witness().files().getFirst();
+        LoadFile file = cluster.log.witness().loads().files().getFirst();
         assertThat(file.holders())
                 .hasSize(3)
                 .allMatch(node -> cluster.disk(node).loadFiles().containsKey(file.name()));

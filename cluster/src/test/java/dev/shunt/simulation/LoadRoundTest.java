@@ -96,7 +96,7 @@ class LoadRoundTest implements Observer {
         }
         chargeForRows(ofMillis(200));
         rehearsal.await(load(1_000));
-        until(() -> !ledger().hasUnpublishedLargeLoad());
+        until(() -> !ledger().loads().hasUnpublishedLargeLoad());
 
         assertThat(steps).filteredOn(Step.BeginLoadRound.class::isInstance).hasSize(renumbers ? 1 : 0);
     }
@@ -106,7 +106,7 @@ class LoadRoundTest implements Observer {
         start(Setup.steady());
         addAViewThatRenumbers();
         rehearsal.await(load(1_000));
-        until(() -> !ledger().hasUnpublishedLargeLoad());
+        until(() -> !ledger().loads().hasUnpublishedLargeLoad());
 
         assertThat(steps).anyMatch(Step.AdvanceLoad.class::isInstance).noneMatch(Step.BeginLoadRound.class::isInstance);
     }
@@ -117,7 +117,7 @@ class LoadRoundTest implements Observer {
         addAViewThatRenumbers();
         chargeForRows(ofMillis(200));
         rehearsal.await(load(1_000));
-        until(() -> !ledger().hasUnpublishedLargeLoad());
+        until(() -> !ledger().loads().hasUnpublishedLargeLoad());
 
         assertThat(steps).noneMatch(Step.BeginLoadRound.class::isInstance);
     }
@@ -213,7 +213,10 @@ class LoadRoundTest implements Observer {
         cluster.network.stall(ToWorker.SHUFFLE, patience.plusSeconds(30));
         awaitTheTables();
 
-        world.runUntil("the load's end", patience.plusSeconds(10), () -> !ledger().hasUnpublishedLargeLoad());
+        world.runUntil(
+                "the load's end",
+                patience.plusSeconds(10),
+                () -> !ledger().loads().hasUnpublishedLargeLoad());
 
         assertThat(ledger().setAside().all()).isNotEmpty().allMatch(SetAside::isCatchingUp);
         cluster.network.stall(ToWorker.SHUFFLE, Duration.ZERO);
@@ -318,7 +321,7 @@ class LoadRoundTest implements Observer {
     }
 
     private void awaitItsEnd() {
-        until(() -> !ledger().hasUnpublishedLargeLoad()
+        until(() -> !ledger().loads().hasUnpublishedLargeLoad()
                 && cluster.state().published().setAside().isEmpty()
                 && ledger().setAside().all().isEmpty());
         assertThat(rehearsal

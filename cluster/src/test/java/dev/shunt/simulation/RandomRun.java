@@ -128,6 +128,7 @@ final class RandomRun {
         world.after(world.upTo(ofMillis(500)), () -> {
             cluster.log
                     .witness()
+                    .loads()
                     .largeLoad()
                     .ifPresent(load -> cluster.log.replay(new Entry(
                             cluster.log.term(), new Step.BeginLoadRound(load.from(), Calm.PATIENCE.toMillis()))));

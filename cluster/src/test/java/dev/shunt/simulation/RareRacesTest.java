@@ -317,7 +317,7 @@ class RareRacesTest {
         cluster.world.runUntil(
                 "both under way",
                 Calm.PATIENCE,
-                () -> cluster.log.witness().unfinishedWrites().size() == 2);
+                () -> cluster.log.witness().writes().unfinishedWrites().size() == 2);
 
         cluster.log.elect(rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow()));
 

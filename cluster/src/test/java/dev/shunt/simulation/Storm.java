@@ -230,15 +230,15 @@ final class Storm {
         ClusterState state = cluster.state();
         if (cluster.shape().nodes(MembershipState.MEMBER).size() == 1
                 || state.checkpoint().id().generation() <= generationOfLastLoss
-                || ledger.openLoads().stream().anyMatch(load -> load <= newestLoadAtLastLoss)
-                || !ledger.files().stream()
+                || ledger.loads().openLoads().stream().anyMatch(load -> load <= newestLoadAtLastLoss)
+                || !ledger.loads().files().stream()
                         .filter(file -> file.name().load() <= newestLoadAtLastLoss)
                         .allMatch(this::isDurable)) {
             return false;
         }
         world.count("disk: lost data");
         generationOfLastLoss = state.generation().number();
-        newestLoadAtLastLoss = ledger.keptFiles().lastLoad();
+        newestLoadAtLastLoss = ledger.loads().keptFiles().lastLoad();
         return true;
     }
 

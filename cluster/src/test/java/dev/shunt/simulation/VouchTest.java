@@ -58,7 +58,8 @@ class VouchTest {
         Client.Reading basis = rehearsal.await(client.read(true, Duration.ZERO, _ -> false));
         rehearsal.await(client.load(basis, List.of(new Put("orders", 1_000, List.of(1, 1, 1), 1))));
 
-        assertThat(cluster.log.witness().keptFiles().lastLoad()).isGreaterThan(ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH);
+        assertThat(cluster.log.witness().loads().keptFiles().lastLoad())
+                .isGreaterThan(ReplicatedLog.FIRST_TERM_AFTER_A_VOUCH);
     }
 
     private static void vouch(Rehearsal rehearsal) {

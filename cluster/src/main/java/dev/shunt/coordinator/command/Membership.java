@@ -149,7 +149,7 @@ public final class Membership {
             return false;
         }
         ClusterShape next = term.shape().with(node, MembershipState.MEMBER);
-        return term.ledger().filesAreDurableIn(next)
+        return term.ledger().loads().filesAreDurableIn(next)
                 && next.shards().stream().allMatch(shard -> {
                     List<NodeId> placed = term.state().placement().of(shard);
                     return (!placed.contains(node) || roster.holds(node, shard))
@@ -176,7 +176,7 @@ public final class Membership {
         if (term.state().generation().leaders().contains(node) || !generations.isServing()) {
             return Optional.of("other nodes to lead its shards");
         }
-        if (!term.ledger().filesAreDurableIn(term.shape().with(node, MembershipState.REMOVED))) {
+        if (!term.ledger().loads().filesAreDurableIn(term.shape().with(node, MembershipState.REMOVED))) {
             return Optional.of("a checkpoint to take in the loads whose files it holds");
         }
         if (term.shape().staying().stream().anyMatch(roster::lacksFiles)) {

@@ -60,7 +60,9 @@ public final class Monitor {
             samples.removeFirst();
         }
         samples.add(new Vitals.Sample(
-                term.loop().wallMillis(), worstLagSeconds, term.ledger().committedRows()));
+                term.loop().wallMillis(),
+                worstLagSeconds,
+                term.ledger().writes().committedRows()));
         sampledAt = term.loop().now();
         worstLagSeconds = 0;
     }
@@ -83,9 +85,9 @@ public final class Monitor {
                         .sum(),
                 state.published().failures().size(),
                 new Vitals.Flow(
-                        ledger.committedRows(),
-                        ledger.unpublishedRows(),
-                        ledger.heldBytes(),
+                        ledger.writes().committedRows(),
+                        ledger.writes().unpublishedRows(),
+                        ledger.writes().heldBytes(),
                         state.published().epoch().number(),
                         pace.plainEpoch().toNanos() / 1e9),
                 roster.reports().entrySet().stream()

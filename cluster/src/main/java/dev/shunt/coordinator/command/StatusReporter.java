@@ -167,12 +167,12 @@ final class StatusReporter {
         if (term.ledger().loadRound().flatMap(LoadRound::startsAt).isPresent()) {
             return "a large transaction is being applied, and its views are being computed";
         }
-        return term.ledger().reservingLoad().isPresent()
+        return term.ledger().loads().reservingLoad().isPresent()
                 ? "a large transaction is reading its rows"
                 : String.format(
                         Locale.ROOT,
                         "a large transaction is being applied, with %,d rows to go",
-                        term.ledger().queuedRows());
+                        term.ledger().loads().queuedRows());
     }
 
     private StatusApi.StaleViews describe(SetAside group, List<String> views) {

@@ -147,7 +147,7 @@ final class Checkpointer {
                 || progress.stream().anyMatch(FillProgress::finished)
                 || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
                 || pressure() >= PRESSURE_THAT_FORCES
-                || 3 * term.ledger().heldBytes() >= term.limits().backlogBytes()
+                || 3 * term.ledger().writes().heldBytes() >= term.limits().backlogBytes()
                 || term.loop().since(cutAt).compareTo(LONGEST_GAP) >= 0;
         return wanted && copies.canBeDurable();
     }

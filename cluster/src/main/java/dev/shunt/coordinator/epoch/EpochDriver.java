@@ -302,7 +302,7 @@ final class EpochDriver {
 
     private boolean areWritesDue(boolean urgent) {
         return urgent
-                || term.ledger().canAdvanceLoad()
+                || term.ledger().loads().canAdvanceLoad()
                 || !caughtUp
                 || (wantsToFill() && builds.stream().anyMatch(build -> build.awaitsWritesAfter(point)))
                 || ((hasGatheredEnough() || areLoadsDue() || window.hasAFullEpoch()) && !awaitsAStage());
@@ -321,12 +321,14 @@ final class EpochDriver {
     }
 
     private boolean hasGatheredEnough() {
-        Duration interval = EpochInterval.of(term.ledger().rowsAfter(point), pace.plainEpoch());
+        Duration interval = EpochInterval.of(term.ledger().writes().rowsAfter(point), pace.plainEpoch());
         return term.loop().since(writesTakenAt).compareTo(interval) >= 0;
     }
 
     private boolean areLoadsDue() {
-        return Math.min(term.ledger().unpublishedFiledRows(), term.ledger().rowsAfter(point))
+        return Math.min(
+                        term.ledger().loads().unpublishedFiledRows(),
+                        term.ledger().writes().rowsAfter(point))
                 >= pace.loads().rowsWorthAnEpoch();
     }
 
@@ -345,7 +347,7 @@ final class EpochDriver {
 
     private Optional<Ledger.Work> workOfUpTo(long rows) {
         CommitPoint end = rows == 0 ? failures.latestEndAfter(point) : latestEnd();
-        Optional<Ledger.Work> work = term.ledger().workBetween(point, end, rows, MAX_EPOCH_BYTES);
+        Optional<Ledger.Work> work = term.ledger().writes().workBetween(point, end, rows, MAX_EPOCH_BYTES);
         if (work.isEmpty()) {
             workers.fail("the log has been trimmed past it");
         }
@@ -646,7 +648,7 @@ final class EpochDriver {
     /** One that was built too late for the twins of a large load is served only after that. */
     private List<Long> heldBy(Journal journal) {
         return journal.held().stream()
-                .filter(held -> !term.ledger().lacksTwins(held.migration()))
+                .filter(held -> !term.ledger().loads().lacksTwins(held.migration()))
                 .map(held -> held.migration().id())
                 .toList();
     }

@@ -196,7 +196,7 @@ final class EpochFailureHandler {
 
     private CompletableFuture<?> remedy(EpochFailure failure, Epoch epoch, Optional<Aborted> aborted) {
         // What is too much for a twin is put down to its origin, with which it goes.
-        List<StoreId> stores = term.ledger().originsOf(failure.stores());
+        List<StoreId> stores = term.ledger().loads().originsOf(failure.stores());
         if (stores.isEmpty() && !failure.stores().isEmpty()) {
             return CompletableFuture.completedFuture(null);
         }
@@ -370,7 +370,7 @@ final class EpochFailureHandler {
                         .collect(Collectors.toMap(
                                 Map.Entry::getKey, report -> report.getValue().deaths())),
                 term.loop().wallMillis(),
-                term.ledger()::originsOf,
+                term.ledger().loads()::originsOf,
                 store -> term.state().journal().dataflow().storesById().containsKey(store) && !isSpared(store),
                 store -> isBuilt(store) || catchesUp(store));
         if (!culprits.isEmpty()) {

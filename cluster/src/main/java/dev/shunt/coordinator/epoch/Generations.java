@@ -116,7 +116,7 @@ public final class Generations {
         GraphVersion live = term.state().journal().live();
         Map<StoreId, Store> stores = live.dataflow().storesById();
         return running.flatMap(driver -> driver.opening()
-                .filter(point -> !term.ledger().hasLoadsAfter(point))
+                .filter(point -> !term.ledger().loads().hasLoadsAfter(point))
                 .filter(_ -> tables.stream()
                         .allMatch(id -> stores.get(id) instanceof Store.Table table
                                 && table.forkOf().isEmpty()))
@@ -226,7 +226,7 @@ public final class Generations {
         running.ifPresent(this::reviewHandover);
         predecessor = isServing()
                         || term.loop().now().compareTo(predecessorServesUntil) >= 0
-                        || term.ledger().hasUnpublishedLargeLoad()
+                        || term.ledger().loads().hasUnpublishedLargeLoad()
                 ? Optional.empty()
                 : roster.lastToPublish();
         if (mayRepeatALostGeneration()) {
@@ -283,7 +283,7 @@ public final class Generations {
         List<NodeId> leaders = leadersOf(driver);
         boolean isUneven = choice.canImproveOn(leaders);
         evenAt = isUneven ? evenAt : term.loop().now();
-        if (term.ledger().needsEpochBeforeLoad()) {
+        if (term.ledger().loads().needsEpochBeforeLoad()) {
             return Optional.empty();
         }
         if (roster.stopping().stream()

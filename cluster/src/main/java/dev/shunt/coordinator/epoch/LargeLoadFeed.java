@@ -41,7 +41,7 @@ final class LargeLoadFeed {
         this.workers = workers;
         this.pace = pace;
         fedUpTo = term.ledger().committed();
-        servesFrom = term.ledger().hasUnpublishedLargeLoad() ? fedUpTo : CommitPoint.START;
+        servesFrom = term.ledger().loads().hasUnpublishedLargeLoad() ? fedUpTo : CommitPoint.START;
     }
 
     /**
@@ -75,13 +75,14 @@ final class LargeLoadFeed {
     boolean needsInterim() {
         return term.ledger().interim().isPresent()
                 || !start.orElseThrow().from.covers(servesFrom)
-                || term.ledger().reservingLoad().isPresent()
+                || term.ledger().loads().reservingLoad().isPresent()
                 || forecastsALongRest()
                 || term.loop().since(start.orElseThrow().at).compareTo(UNSEEN_FOR) >= 0;
     }
 
     private boolean forecastsALongRest() {
-        return forecast.filter(last -> last.isLong(term.ledger().queuedRows())).isPresent();
+        return forecast.filter(last -> last.isLong(term.ledger().loads().queuedRows()))
+                .isPresent();
     }
 
     /** An epoch that began now would have to do without a part. */
@@ -97,7 +98,7 @@ final class LargeLoadFeed {
         considerARound();
         if (!feeding
                 && (pace.loads().arePartsQuick() ? takenUpTo : computed).covers(fedUpTo)
-                && term.ledger().canAdvanceLoad()) {
+                && term.ledger().loads().canAdvanceLoad()) {
             feeding = true;
             workers.record(nextPart(), () -> {
                 feeding = false;
@@ -114,7 +115,7 @@ final class LargeLoadFeed {
         forecast = Optional.empty();
         List<StoreId> stores = term.ledger().storesForALoadRound();
         if (last.fansOutIn(stores)) {
-            long rowsLeft = term.ledger().queuedRows();
+            long rowsLeft = term.ledger().loads().queuedRows();
             LOG.info(
                     "{} stores take the last {} rows of a large transaction at once, after its tables",
                     stores.size(),
@@ -125,7 +126,7 @@ final class LargeLoadFeed {
     }
 
     private Step nextPart() {
-        Optional<CommitPoint> from = term.ledger().largeLoad().map(LoadInProgress::from);
+        Optional<CommitPoint> from = term.ledger().loads().largeLoad().map(LoadInProgress::from);
         if (!from.equals(fedFrom)) {
             fedFrom = from;
             pace.loads().largeLoadBegins();

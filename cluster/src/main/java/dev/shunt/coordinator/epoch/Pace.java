@@ -24,8 +24,9 @@ public final class Pace {
         CommitPoint committed = ledger.committed();
         window.inherit(
                 committed,
-                WriteSize.loggedIn(
-                        ledger.portionsAfter(term.state().checkpoint().point()).orElse(List.of())));
+                WriteSize.loggedIn(ledger.writes()
+                        .portionsAfter(term.state().checkpoint().point())
+                        .orElse(List.of())));
     }
 
     public TrafficMeter meter() {

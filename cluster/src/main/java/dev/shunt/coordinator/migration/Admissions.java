@@ -96,7 +96,7 @@ public final class Admissions {
     private List<Blocker> blockersOf(PlannedChange planned, long migration, Journal journal, PlanRequest request) {
         return Stream.concat(
                         Admission.blockersOf(planned, migration, journal).stream(),
-                        term.ledger().loadInTheWayOf(planned.claim(), request, planned.plan()).stream())
+                        term.ledger().loads().loadInTheWayOf(planned.claim(), request, planned.plan()).stream())
                 .toList();
     }
 

@@ -127,11 +127,11 @@ public final class Migrations {
         if (held.get().isHeldButBehind()) {
             return promoteOnceCaughtUp(request);
         }
-        if (term.ledger().swapAwaitsLoad(held.get())) {
+        if (term.ledger().loads().swapAwaitsLoad(held.get())) {
             // It caught up just after a large load had chosen its twins. The client asks again.
             return watch(migration).thenApply(ApplyReply::of);
         }
-        boolean isSettled = term.ledger().hasSettledTablesOf(held.get());
+        boolean isSettled = term.ledger().writes().hasSettledTablesOf(held.get());
         if (!isSettled && term.loop().since(since).compareTo(LONGEST_WAIT_FOR_A_CATCH_UP) > 0) {
             // The client asks again.
             return watch(migration).thenApply(ApplyReply::of);
@@ -234,16 +234,16 @@ public final class Migrations {
                 .filter(running -> running.readyToSwap()
                         && (swapsUnasked(running)
                                 || cuttingOver.containsKey(running.migration().id())))
-                .filter(running -> !term.ledger().swapAwaitsLoad(running))
+                .filter(running -> !term.ledger().loads().swapAwaitsLoad(running))
                 .filter(running -> spotChecks.lets(running)
-                        || term.ledger().misfitIn(running).isPresent())
+                        || term.ledger().writes().misfitIn(running).isPresent())
                 .filter(fills::lets)
                 .toList();
         term.cutOver().holdFor(generations.isServing() ? ready : List.of(), journal);
         if (!swaps.isBusy() && journal.swapping().isEmpty()) {
             ready.stream()
                     .filter(Migrations::swapsUnasked)
-                    .filter(term.ledger()::hasSettledTablesOf)
+                    .filter(term.ledger().writes()::hasSettledTablesOf)
                     .map(running -> running.isBeingPromoted()
                             ? conclusionOfPromotion(running, journal)
                             : conclusion(running, journal))
@@ -264,7 +264,8 @@ public final class Migrations {
         long id = ready.migration().id();
         Map<String, List<StoreId>> checks =
                 ready.isUndoing() ? Map.of() : ready.migration().retakenChecks(journal.live());
-        Publication published = term.ledger().frontierFor(ready.migration().footprint());
+        Publication published =
+                term.ledger().loads().frontierFor(ready.migration().footprint());
         if (!checks.isEmpty()
                 && !published
                         .point()
@@ -274,7 +275,7 @@ public final class Migrations {
         }
         return ready.migration()
                 .obstacle(checks, published.failures())
-                .or(() -> term.ledger().misfitIn(ready))
+                .or(() -> term.ledger().writes().misfitIn(ready))
                 .<Step>map(why -> new Step.RollBack(id, why, term.loop().wallMillis()))
                 .or(() -> swaps.check(ready, journal).map(finding -> switch (finding) {
                     case Swaps.Finding.Invalid(String why) ->

@@ -93,7 +93,8 @@ final class Restarts {
                 Math.min(longestMillis, PAUSES.afterTries(last.earlier).toMillis())));
         return term.loop().since(last.noticedAt).compareTo(pause) >= 0
                 && !semantics.holdsBack(restart)
-                && restart.canBeginAt(term.ledger().frontierFor(entry.claim().footprint()))
+                && restart.canBeginAt(
+                        term.ledger().loads().frontierFor(entry.claim().footprint()))
                 && !(entry.submission().hold() && anApplyCanBuildAgain())
                 && (viewsCatchingUp().isEmpty() || !(entry.restartsAfterLiveViews() || isInTheWayOfARebuild(entry)));
     }

@@ -145,6 +145,7 @@ final class SourceFills {
         return of(running).isEmpty()
                 || (point != null
                         && term.ledger()
+                                .loads()
                                 .frontierFor(running.migration().footprint())
                                 .point()
                                 .covers(point));

@@ -75,7 +75,7 @@ public final class FileKeeper {
         if (now.compareTo(nextPlan) >= 0 || plannedForShape != term.shape().version()) {
             nextPlan = now.plus(INTERVAL);
             plannedForShape = term.shape().version();
-            plan(term.ledger().files());
+            plan(term.ledger().loads().files());
         }
         makeCopies();
         if (!verifying && !toVerify.isEmpty() && now.compareTo(nextVerification) >= 0) {
@@ -273,7 +273,7 @@ public final class FileKeeper {
     }
 
     private void warn(String message, Copy copy, Throwable failure) {
-        if (term.ledger().keptFiles().keeps(copy.file.name())) {
+        if (term.ledger().loads().keptFiles().keeps(copy.file.name())) {
             LOG.warn(message, copy.file.name(), copy.on.node, failure.getMessage());
         }
     }

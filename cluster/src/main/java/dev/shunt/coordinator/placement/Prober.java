@@ -187,7 +187,7 @@ public final class Prober {
                 remains,
                 lagging,
                 roster.slowIn(node),
-                term.ledger().keptFiles(),
+                term.ledger().loads().keptFiles(),
                 relieved(),
                 isLetGo,
                 Optional.of(term.loop().now().toNanos()),

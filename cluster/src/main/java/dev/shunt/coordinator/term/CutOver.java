@@ -51,19 +51,20 @@ public final class CutOver {
                 && part.commitIf().stream()
                         .flatMapToLong(conditions -> Arrays.stream(conditions.tables()))
                         .anyMatch(fingerprints::contains)
-                && !ledger.hasUnpublishedLargeLoad();
+                && !ledger.loads().hasUnpublishedLargeLoad();
     }
 
     public boolean wantsAnEpoch() {
         return isUnderWay()
-                && !ledger.hasUnpublishedLargeLoad()
-                && ledger.mayHaveWritesAfter(ledger.state().published().point(), tables);
+                && !ledger.loads().hasUnpublishedLargeLoad()
+                && ledger.writes().mayHaveWritesAfter(ledger.state().published().point(), tables);
     }
 
     public boolean wantsACheckpoint() {
         return isUnderWay()
-                && !ledger.hasUnpublishedLargeLoad()
+                && !ledger.loads().hasUnpublishedLargeLoad()
                 && !wantsAnEpoch()
-                && ledger.mayHaveWritesAfter(ledger.state().checkpoint().point(), tables);
+                && ledger.writes()
+                        .mayHaveWritesAfter(ledger.state().checkpoint().point(), tables);
     }
 }

@@ -133,7 +133,7 @@ public final class LeaderTerm {
     /** What a queued migration waits for, apart from other migrations. */
     public List<Blocker> dataAwaitedBy(QueuedMigration entry) {
         return Stream.concat(
-                        ledger().loadInTheWayOf(entry).stream(),
+                        ledger().loads().loadInTheWayOf(entry).stream(),
                         awaitedCopies.blockersOf(entry.id(), sources()).stream())
                 .toList();
     }

@@ -97,7 +97,7 @@ public final class DeleteLocks {
         writes.keepPlaceBehindALoad(request.load());
         if (!loads.canReserve(request)
                 || (writes.lockedKeys().owesATurn() && !hasReservedAndLocked(request.load()))
-                || (!term.ledger().hasLargeLoad()
+                || (!term.ledger().loads().hasLargeLoad()
                         && writes.waitsForAMigration(
                                 request.load(),
                                 request.bounds().stream().map(KeyBounds::table).toList(),
@@ -114,6 +114,7 @@ public final class DeleteLocks {
 
     private boolean hasReservedAndLocked(long load) {
         return term.ledger()
+                .loads()
                 .locks()
                 .filter(held -> held.load() == load && held.rows().isEmpty())
                 .isPresent();

@@ -70,12 +70,12 @@ final class EndingMigrations {
                         .stream())
                 .max(Long::compare)
                 .or(() -> Optional.of(0L).filter(_ -> wouldPutOffASwap(tables)));
-        if (millisToWait.isEmpty() || term.ledger().hasLargeLoad()) {
+        if (millisToWait.isEmpty() || term.ledger().loads().hasLargeLoad()) {
             // The time behind another load does not count.
             return millisToWait.isPresent();
         }
         // One migration after another must not keep it out.
-        waitsUntil.keySet().retainAll(term.ledger().openLoads());
+        waitsUntil.keySet().retainAll(term.ledger().loads().openLoads());
         long longest = Math.max(LONGEST_WAIT.toMillis(), millisToWait.get());
         Duration now = term.loop().now();
         return now.compareTo(waitsUntil.computeIfAbsent(load, _ -> now.plusMillis(longest))) < 0;

@@ -59,12 +59,12 @@ final class LoadCopies {
     }
 
     void forgetClosedLoads() {
-        counts.keySet().removeIf(load -> !term.ledger().openLoads().contains(load));
+        counts.keySet().removeIf(load -> !term.ledger().loads().openLoads().contains(load));
     }
 
     /** The ledger has decided on any other, or will refuse it. */
     private Optional<LoadManifest> openLoadOf(WritePart part) {
-        return part.load().filter(load -> term.ledger().openLoads().contains(load.load()));
+        return part.load().filter(load -> term.ledger().loads().openLoads().contains(load.load()));
     }
 
     private boolean hasCount(LoadManifest load) {

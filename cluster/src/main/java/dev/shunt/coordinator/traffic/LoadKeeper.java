@@ -66,7 +66,8 @@ public final class LoadKeeper {
         if (request.load().isEmpty()) {
             // Nodes may have the files of loads that a vouch gave up.
             lastOffered = Math.max(lastOffered, term.followsAVouch() ? term.number() : 0);
-            lastOffered = Math.max(lastOffered, term.ledger().keptFiles().lastLoad()) + 1;
+            lastOffered =
+                    Math.max(lastOffered, term.ledger().loads().keptFiles().lastLoad()) + 1;
             Routes routes = routes(lastOffered, usable);
             return term.append(new Step.OpenLoad(lastOffered)).handle((verdict, failure) -> {
                 if (failure != null || !verdict.applied()) {
@@ -77,8 +78,8 @@ public final class LoadKeeper {
         }
         // A deposed coordinator may not have heard of the load yet, which is no reason to give it up.
         long load = request.load().get();
-        if (load <= term.ledger().keptFiles().lastLoad()
-                && !term.ledger().openLoads().contains(load)) {
+        if (load <= term.ledger().loads().keptFiles().lastLoad()
+                && !term.ledger().loads().openLoads().contains(load)) {
             throw new SqlException(
                     SqlState.SERIALIZATION_FAILURE,
                     "the write was not committed: its node was out of touch for too long; run it again");
@@ -88,6 +89,7 @@ public final class LoadKeeper {
 
     public boolean isAwaited(CommitPoint from) {
         return term.ledger()
+                .loads()
                 .unpublishedLargeLoadAfter(from)
                 .filter(load ->
                         roster.clientWork().anyMatch(work -> work.openLoads().contains(load)))
@@ -96,8 +98,8 @@ public final class LoadKeeper {
 
     /** False while another large load is under way, or a migration waits for its turn between two. */
     boolean canReserve(ToCoordinator.Reserve request) {
-        return !(term.ledger().hasLargeLoad() || term.ledger().hasMigrationWaitingForLoads())
-                || term.ledger().reservingLoad().equals(Optional.of(request.load()));
+        return !(term.ledger().loads().hasLargeLoad() || term.ledger().loads().hasMigrationWaitingForLoads())
+                || term.ledger().loads().reservingLoad().equals(Optional.of(request.load()));
     }
 
     CompletableFuture<Boolean> reserve(ToCoordinator.Reserve request) {
@@ -114,7 +116,7 @@ public final class LoadKeeper {
     }
 
     public void review() {
-        List<Long> open = term.ledger().openLoads();
+        List<Long> open = term.ledger().loads().openLoads();
         lastNamedAt.keySet().retainAll(open);
         if (open.isEmpty()) {
             return;
@@ -122,8 +124,9 @@ public final class LoadKeeper {
         Duration now = term.loop().now();
         roster.clientWork().forEach(work -> work.openLoads().forEach(load -> lastNamedAt.put(load, now)));
         for (long load : open) {
-            Duration patience =
-                    term.ledger().reservingLoad().equals(Optional.of(load)) ? ABANDON_RESERVED_AFTER : ABANDON_AFTER;
+            Duration patience = term.ledger().loads().reservingLoad().equals(Optional.of(load))
+                    ? ABANDON_RESERVED_AFTER
+                    : ABANDON_AFTER;
             if (now.minus(lastNamedAt.computeIfAbsent(load, _ -> now)).compareTo(patience) > 0) {
                 lastNamedAt.remove(load);
                 var _ = term.append(new Step.AbandonLoad(load));
@@ -146,7 +149,7 @@ public final class LoadKeeper {
                 readToWriteAt
                         .filter(at -> term.loop().since(at).compareTo(HASHES_WANTED_FOR) < 0)
                         .isPresent(),
-                term.ledger().locks().map(LoadLocks::bounds).orElse(List.of()));
+                term.ledger().loads().locks().map(LoadLocks::bounds).orElse(List.of()));
     }
 
     /** The leader and the nodes after it, on other hosts where there are any, so that all get an equal share. */

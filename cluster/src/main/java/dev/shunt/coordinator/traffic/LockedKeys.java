@@ -47,13 +47,14 @@ public final class LockedKeys {
 
     /** Turns to the locks that the ledger has now. Should those change before an entry is applied, it answers BEHIND. */
     void review() {
-        Optional<LoadLocks> now = term.ledger().locks().filter(_ -> !term.hasEnded());
+        Optional<LoadLocks> now = term.ledger().loads().locks().filter(_ -> !term.hasEnded());
         if (!now.equals(locks)) {
             forget();
             locks = now;
         }
-        turnFrom = turnFrom.map(from ->
-                        term.ledger().hasUnpublishedLargeLoad() ? term.loop().now() : from)
+        turnFrom = turnFrom.map(from -> term.ledger().loads().hasUnpublishedLargeLoad()
+                        ? term.loop().now()
+                        : from)
                 .filter(from -> term.loop().since(from).compareTo(TURN) < 0);
     }
 
@@ -67,7 +68,8 @@ public final class LockedKeys {
         if (part.commitIf().isPresent() && waiting.contains(part.transaction())) {
             return Optional.empty();
         }
-        Optional<List<ChangeBlock>> blocks = locks.flatMap(_ -> term.ledger().blocksCommittedBy(part));
+        Optional<List<ChangeBlock>> blocks =
+                locks.flatMap(_ -> term.ledger().loads().blocksCommittedBy(part));
         if (blocks.isEmpty()) {
             return Optional.of(List.of());
         }
@@ -82,7 +84,7 @@ public final class LockedKeys {
         }
         // The other half of the room is for the writers of other keys.
         if (held.mayBeOverwrittenBy(blocks.get(), part.commitIf().orElseThrow())
-                && term.ledger().overwrittenBytes() < term.limits().backlogBytes() / 2) {
+                && term.ledger().loads().overwrittenBytes() < term.limits().backlogBytes() / 2) {
             return Optional.of(List.of());
         }
         waiting.add(part.transaction());

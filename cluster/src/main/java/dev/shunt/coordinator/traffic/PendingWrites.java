@@ -80,7 +80,7 @@ public final class PendingWrites {
         return ask(
                 () -> reads.findForKeysOf(List.of()),
                 PendingWrites::noneIfEpochsHaveStopped,
-                (_, _, _) -> term.ledger().mayHaveBeenReplaced(counted));
+                (_, _, _) -> term.ledger().writes().mayHaveBeenReplaced(counted));
     }
 
     /** While nobody asks, the index must not keep in memory what the ledger has let go. */
@@ -146,10 +146,10 @@ public final class PendingWrites {
             Optional<Frontier> frontier, Answerer<T> answerer, CompletableFuture<T> answer, Runnable again) {
         Optional<LoadLocks> locks = locked.current();
         Optional<CommitPoint> beforeLoad =
-                locks.flatMap(_ -> term.ledger().largeLoad()).map(LoadInProgress::from);
+                locks.flatMap(_ -> term.ledger().loads().largeLoad()).map(LoadInProgress::from);
         index.startAfter(frontier.map(found -> found.publication().point())
                 .orElseGet(() -> term.state().checkpoint().point()));
-        Optional<List<Portion>> unindexed = term.ledger().portionsAfter(index.end());
+        Optional<List<Portion>> unindexed = term.ledger().writes().portionsAfter(index.end());
         long rows = 0;
         for (Portion portion : unindexed.orElse(List.of())) {
             if (rows >= ROWS_INDEXED_AT_ONCE) {
@@ -162,10 +162,10 @@ public final class PendingWrites {
         if (unindexed.isEmpty()
                 || term.hasEnded()
                 || frontier.map(Frontier::publication)
-                        .filter(found ->
-                                found.epoch().isOpening() && term.ledger().hasLoadsAfter(found.point()))
+                        .filter(found -> found.epoch().isOpening()
+                                && term.ledger().loads().hasLoadsAfter(found.point()))
                         .isPresent()
-                || !locks.equals(term.ledger().locks())) {
+                || !locks.equals(term.ledger().loads().locks())) {
             term.loop().schedule(RETRY_DELAY, again);
         } else {
             answer.complete(answerer.answer(frontier, locks, beforeLoad));
@@ -189,7 +189,7 @@ public final class PendingWrites {
             tables.add(withTwins.map(found -> found.readFrom(table)).orElse(table));
             long[] ofLoad = locked.among(keys.bounds(), keys.hashes());
             locks.filter(held -> held.letsCount(keys.bounds()) && locked.areKnown())
-                    .flatMap(held -> term.ledger().undeletedKeysOf(held.load(), ofLoad))
+                    .flatMap(held -> term.ledger().loads().undeletedKeysOf(held.load(), ofLoad))
                     .ifPresentOrElse(
                             rows -> loaded.addElements(loaded.size(), rows),
                             () -> contested.addElements(contested.size(), ofLoad));
@@ -243,6 +243,7 @@ public final class PendingWrites {
     private boolean mayHaveBeenLoaded(HashedKeys keys, Frontier frontier) {
         return (frontier.interim().isPresent() || !index.loads().isEmpty())
                 && term.ledger()
+                        .loads()
                         .mayHaveBeenLoaded(keys.readAt(frontier.publication().point()));
     }
 

@@ -88,7 +88,7 @@ public final class ReadPoints {
                                         + "; see the nodes' logs"))));
         Optional<CommitPoint> loadIsAt =
                 term.ledger().interim().map(interim -> interim.publication().point());
-        if (!loadIsAt.equals(loadWasAt) || term.ledger().reservingLoad().isPresent()) {
+        if (!loadIsAt.equals(loadWasAt) || term.ledger().loads().reservingLoad().isPresent()) {
             loadWasAt = loadIsAt;
             loadMovedAt = term.loop().now();
         }

@@ -137,7 +137,7 @@ public final class WriteIntake {
         // After a failover a gateway starts again from the first piece, and its room is still reserved.
         boolean admitted = part.index() > 0
                 || (part.commitIf().isEmpty()
-                        && term.ledger().unfinishedWrites().contains(part.transaction()));
+                        && term.ledger().writes().unfinishedWrites().contains(part.transaction()));
         if (part.commitIf().isPresent() && part.load().isEmpty()) {
             acknowledgements.expectWriter();
         }
@@ -166,10 +166,10 @@ public final class WriteIntake {
         // A load that needs a pause is large, or nearly so, and could not commit at once behind another.
         if (request.pauseFor().isEmpty()
                 || pause.isPresent()
-                || term.ledger().hasLargeLoad()
+                || term.ledger().loads().hasLargeLoad()
                 || lockedKeys.owesATurn()
                 || waitsForAMigration(request.pauseFor().get(), request.after().keySet(), request.rows())) {
-            return CompletableFuture.completedFuture(term.ledger().writesAfter(request.after(), false));
+            return CompletableFuture.completedFuture(term.ledger().writes().writesAfter(request.after(), false));
         }
         var answer = new CompletableFuture<ToCoordinator.RecentWrites>();
         pause = Optional.of(
@@ -180,7 +180,7 @@ public final class WriteIntake {
 
     /** For a statement that asks again until it may go. */
     void keepPlaceBehindALoad(long load) {
-        if (term.ledger().hasLargeLoad() || lockedKeys.owesATurn()) {
+        if (term.ledger().loads().hasLargeLoad() || lockedKeys.owesATurn()) {
             polling.toldToWait(load, term.loop().now());
         }
     }
@@ -208,11 +208,11 @@ public final class WriteIntake {
         send();
         boolean writersWait = !queue.stream().allMatch(this::isDeferred)
                 || acknowledgements.oldestWithheld().isPresent();
-        if (writersWait && !term.ledger().hasLargeLoad()) {
+        if (writersWait && !term.ledger().loads().hasLargeLoad()) {
             pace.meter().writersWait(term.loop().now());
         }
         if (generations.isServing()
-                && term.ledger().unpublishedFiledRows() == 0
+                && term.ledger().loads().unpublishedFiledRows() == 0
                 && (pace.window().isStalled(term.loop().now())
                         || (!queue.isEmpty()
                                 && pace.window()
@@ -289,7 +289,8 @@ public final class WriteIntake {
         if (result instanceof WriteResult.Decided(Outcome.Committed(CommitPoint point))) {
             Pieces whole = upTo(waiting);
             // A large load is computed between the other writes.
-            boolean apart = waiting.part.load().isPresent() && term.ledger().isUnpublishedLargeLoad(point);
+            boolean apart =
+                    waiting.part.load().isPresent() && term.ledger().loads().isUnpublishedLargeLoad(point);
             pace.window()
                     .committed(
                             point,
@@ -301,7 +302,9 @@ public final class WriteIntake {
                     point,
                     waiting.part.load().isPresent(),
                     // Beside the whole loads there may be two parts of a large one.
-                    Math.max(wholeLoadRows(), (term.ledger().unpublishedFiledRows() + filedRowsInFlight) * 2 / 3),
+                    Math.max(
+                            wholeLoadRows(),
+                            (term.ledger().loads().unpublishedFiledRows() + filedRowsInFlight) * 2 / 3),
                     loadsWait,
                     whole.firstCame.plus(generations.isServing() ? LONGEST_WITHHELD : LONGEST_WITHHELD_IN_RECOVERY),
                     answer);
@@ -343,7 +346,7 @@ public final class WriteIntake {
     private void reviewPause(Pause current) {
         boolean expired = term.loop().since(current.since).compareTo(LONGEST_PAUSE) > 0;
         if (!current.answer.isDone() && (expired || entriesInFlight == 0)) {
-            current.answer.complete(term.ledger().writesAfter(current.after, !expired));
+            current.answer.complete(term.ledger().writes().writesAfter(current.after, !expired));
         }
         Optional<Waiting> commit = queue.stream()
                 .filter(waiting -> waiting.part
@@ -364,7 +367,7 @@ public final class WriteIntake {
     /** Adds to {@code cleared} those of the batch that lie within the bounds of a large load and meet none of its keys. */
     private List<Waiting> nextBatch(List<Step.Cleared> cleared) {
         boolean diskFull = roster.isDiskFull(0);
-        long held = term.ledger().heldBytes() + bytesInFlight;
+        long held = term.ledger().writes().heldBytes() + bytesInFlight;
         long filedRows = 0;
         long size = 0;
         keptOutBy = Optional.empty();
@@ -446,7 +449,7 @@ public final class WriteIntake {
         WritePart part = waiting.part;
         Optional<LoadManifest> large = newLargeLoadOf(part);
         if (large.isPresent()
-                && (term.ledger().hasMigrationWaitingForLoads()
+                && (term.ledger().loads().hasMigrationWaitingForLoads()
                         || term.cutOver().isUnderWay()
                         || lockedKeys.owesATurn()
                         || polling.anyIsAheadOf(
@@ -456,7 +459,7 @@ public final class WriteIntake {
                         || waitsForAMigration(large.get()))) {
             return true;
         }
-        return term.ledger().holdsBack(part, largeRows(part));
+        return term.ledger().loads().holdsBack(part, largeRows(part));
     }
 
     private boolean waitsForAMigration(LoadManifest load) {
@@ -464,8 +467,8 @@ public final class WriteIntake {
     }
 
     private boolean isNewAndUnreserved(LoadManifest load) {
-        return term.ledger().openLoads().contains(load.load())
-                && !term.ledger().reservingLoad().equals(Optional.of(load.load()));
+        return term.ledger().loads().openLoads().contains(load.load())
+                && !term.ledger().loads().reservingLoad().equals(Optional.of(load.load()));
     }
 
     /** The backlog is measured in rows of the usual cost, and several loads of costlier ones could fill it for long. */
@@ -480,6 +483,7 @@ public final class WriteIntake {
 
     private long mostRowsWhole(LoadManifest load) {
         boolean besideUnrelated = term.ledger()
+                .loads()
                 .largeLoad()
                 .filter(large ->
                         Collections.disjoint(large.tables(), load.keys().tables()))
@@ -499,12 +503,12 @@ public final class WriteIntake {
 
     /** A large load adds a moment to each epoch, however many rows that is, so they are no reason for writers to wait. */
     private long largeLoadRows() {
-        return generations.isServing() ? term.ledger().unpublishedLargeLoadRows() : 0;
+        return generations.isServing() ? term.ledger().loads().unpublishedLargeLoadRows() : 0;
     }
 
     /** Those of the other loads, which enter the backlog whole. */
     private long wholeLoadRows() {
-        return Math.max(0, term.ledger().unpublishedFiledRows() - largeLoadRows()) + filedRowsInFlight;
+        return Math.max(0, term.ledger().loads().unpublishedFiledRows() - largeLoadRows()) + filedRowsInFlight;
     }
 
     /** Those that it would put into the backlog at once. */
@@ -536,7 +540,7 @@ public final class WriteIntake {
             bytesInFlight -= bytes;
             filedRowsInFlight -= filedRows;
         };
-        boolean wasIdle = term.ledger().unpublishedRows() == 0;
+        boolean wasIdle = term.ledger().writes().unpublishedRows() == 0;
         term.loop()
                 .await(
                         term.append(new Entry(
@@ -579,7 +583,7 @@ public final class WriteIntake {
     private void goOnAfter(List<WritePart> parts, boolean wasIdle) {
         if (wasIdle
                 || term.hasEnded()
-                || term.ledger().hasLargeLoad()
+                || term.ledger().loads().hasLargeLoad()
                 || pace.window().hasAFullEpoch()
                 || parts.stream().anyMatch(part -> part.load().isPresent())) {
             term.wake();
@@ -589,13 +593,13 @@ public final class WriteIntake {
     }
 
     private void abandonStalled() {
-        List<WritePart.Id> unfinished = term.ledger().unfinishedWrites();
+        List<WritePart.Id> unfinished = term.ledger().writes().unfinishedWrites();
         lastPieceAt.keySet().retainAll(unfinished);
         if (entriesInFlight == 0) {
             staged.keySet().retainAll(unfinished);
         }
         Duration now = term.loop().now();
-        if (isLoading(0) || term.ledger().hasLargeLoad()) {
+        if (isLoading(0) || term.ledger().loads().hasLargeLoad()) {
             // Pieces are held back behind a load, and that time does not count against them.
             lastPieceAt.replaceAll((_, at) -> at.compareTo(reviewedAt) > 0 ? now : at.plus(now.minus(reviewedAt)));
         }

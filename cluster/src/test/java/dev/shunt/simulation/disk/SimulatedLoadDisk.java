@@ -32,7 +32,7 @@ public record SimulatedLoadDisk(World world, Supplier<Weather> weather, Simulate
 
     @Override
     public void delete(LoadFile.Name name) {
-        world.check(!witness.get().keptFiles().keeps(name), "%s was deleted while it was needed", name);
+        world.check(!witness.get().loads().keptFiles().keeps(name), "%s was deleted while it was needed", name);
         disk.loadFiles().remove(name);
     }
 
