@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunt.admin.Backup;
+import dev.shunt.admin.Initiator;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.RestoreFence;
 import dev.shunt.admin.RestoreTable;
@@ -221,7 +222,7 @@ class BackupIT {
             var plan = new MigrationApi.PlanRequest(
                     graph, new PlanOptions(false, false, true, Optional.empty()), Optional.empty(), true);
             MigrationApi.ApplyReply marked = client.apply(
-                    MigrationApi.ApplyRequest.of(plan.overwriting(true), Backup.RESTORE_TOKEN_PREFIX + "old", "ann"));
+                    MigrationApi.ApplyRequest.of(plan.overwriting(true), Initiator.RESTORE.token("old"), "ann"));
             client.follow(marked.migration().orElseThrow(), _ -> {});
 
             LocalCluster.Result again = restored.shunt("restore", backup());

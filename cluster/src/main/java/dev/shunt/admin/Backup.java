@@ -23,12 +23,6 @@ public interface Backup {
     /** Setting this to a part's handle makes the transaction read that part, and nothing else. */
     String PART_SETTING = "backup_part";
 
-    /**
-     * A migration whose token begins with this goes live even if rows make its views fail, as they did in the original. Only an
-     * admin may send one.
-     */
-    String RESTORE_TOKEN_PREFIX = "restore-";
-
     record Begin(int partsPerNode) {}
 
     /** The point stays pinned for a short while, and then for as long as a transaction reads one of the parts. */

@@ -15,7 +15,7 @@ public final class RestoreFence {
     public static final String REFUSAL =
             "Another run has taken this restore over, or the graph was changed meanwhile. This run changes nothing more.";
 
-    private static final String PREFIX = Backup.RESTORE_TOKEN_PREFIX + "on-";
+    private static final String PREFIX = Initiator.RESTORE.token("on-");
     private static final String EMPTY_GRAPH = PREFIX + "nothing-";
 
     private RestoreFence() {}
@@ -46,7 +46,7 @@ public final class RestoreFence {
         return RestoreTable.MARKER
                 .nameIn(next.sources())
                 .or(() -> RestoreTable.GATE.nameIn(next.sources()))
-                .filter(_ -> !token.startsWith(Backup.RESTORE_TOKEN_PREFIX))
+                .filter(_ -> Initiator.of(token) != Initiator.RESTORE)
                 .map(table -> "Nothing was changed: %s.".formatted(unfinished(table)));
     }
 

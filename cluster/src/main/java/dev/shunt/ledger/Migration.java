@@ -1,7 +1,7 @@
 package dev.shunt.ledger;
 
-import dev.shunt.admin.Backup;
 import dev.shunt.admin.DeclarationEdit;
+import dev.shunt.admin.Initiator;
 import dev.shunt.change.Budget;
 import dev.shunt.change.Estimate;
 import dev.shunt.change.PlanOptions;
@@ -241,7 +241,7 @@ public record Migration(
     /** The same, for some views' checks. */
     public Optional<String> obstacle(Map<String, List<StoreId>> checks, List<RowFailure> failures) {
         // One that edits nothing only builds live views again. If such a view fails, it does so on read.
-        if (edits.isEmpty() || submission.token().startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
+        if (edits.isEmpty() || submission.initiator() == Initiator.RESTORE) {
             return Optional.empty();
         }
         return describe(checks, failures);

@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import dev.shunt.admin.Initiator;
 import java.util.Optional;
 
 /**
@@ -18,4 +19,8 @@ public record Submission(
         Optional<String> commit,
         boolean revert,
         boolean hold,
-        long atMillis) {}
+        long atMillis) {
+    public Initiator initiator() {
+        return Initiator.of(token);
+    }
+}

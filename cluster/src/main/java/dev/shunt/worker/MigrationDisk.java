@@ -4,6 +4,7 @@ import dev.shunt.dataflow.AddedState;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.operator.PartShape;
 import dev.shunt.storage.state.HeldRun;
+import dev.shunt.trace.Space;
 import dev.shunt.trace.files.SavedRun;
 import java.util.Collections;
 import java.util.HashMap;
@@ -55,7 +56,7 @@ final class MigrationDisk {
         for (HeldRun held : checkpoint) {
             if (!isIn(added, held)) {
                 others.add(held.run());
-            } else if (held.space().purpose().isEmpty() || held.isNew() || before.contains(held.run())) {
+            } else if (held.space().role() == Space.Role.STATE || held.isNew() || before.contains(held.run())) {
                 own.add(held.run());
             }
         }
@@ -68,7 +69,7 @@ final class MigrationDisk {
         List<Integer> accumulators = added.accumulators().get(store);
         return added.stores().contains(store)
                 || (accumulators != null
-                        && (!held.space().purpose().isEmpty()
+                        && (held.space().role() != Space.Role.STATE
                                 || !Collections.disjoint(accumulators, PartShape.accumulatorsIn(held.part()))));
     }
 }

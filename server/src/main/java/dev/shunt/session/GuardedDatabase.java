@@ -2,7 +2,7 @@ package dev.shunt.session;
 
 import static dev.shunt.session.access.Access.FAILOVER_PATIENCE;
 
-import dev.shunt.admin.Backup;
+import dev.shunt.admin.Initiator;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Procedures;
@@ -200,7 +200,7 @@ public record GuardedDatabase(Database database, Login login) implements Databas
     private String administerAs(Login.Proved proved, String command, String request) {
         if (command.equals(MigrationApi.APPLY.name())) {
             var apply = Requests.read(request, MigrationApi.ApplyRequest.class);
-            if (apply.token().startsWith(Backup.RESTORE_TOKEN_PREFIX)) {
+            if (Initiator.of(apply.token()) == Initiator.RESTORE) {
                 login.require(Role.ADMIN, "a restore's migration");
             }
             // A declaration can have a node send any secret anywhere.

@@ -3,7 +3,7 @@ package dev.shunt.session;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import dev.shunt.admin.Backup;
+import dev.shunt.admin.Initiator;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.change.PlanOptions;
@@ -21,8 +21,8 @@ class GuardedDatabaseTest {
     @Test
     void onlyAnAdminsMigrationCanPassForARestores() {
         assertThat(apply(Role.MIGRATE, "deploy-7")).contains("deploy-7");
-        assertThat(apply(Role.ADMIN, Backup.RESTORE_TOKEN_PREFIX + 7)).contains("restore-7");
-        assertThatThrownBy(() -> apply(Role.MIGRATE, Backup.RESTORE_TOKEN_PREFIX + 7))
+        assertThat(apply(Role.ADMIN, Initiator.RESTORE.token("7"))).contains("restore-7");
+        assertThatThrownBy(() -> apply(Role.MIGRATE, Initiator.RESTORE.token("7")))
                 .hasMessageContaining("needs the role admin");
     }
 

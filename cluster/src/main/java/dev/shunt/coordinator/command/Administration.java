@@ -3,6 +3,7 @@ package dev.shunt.coordinator.command;
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.ExpiryApi;
+import dev.shunt.admin.Initiator;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MembershipApi;
 import dev.shunt.admin.MigrationApi;
@@ -19,7 +20,6 @@ import dev.shunt.coordinator.migration.Explanations;
 import dev.shunt.coordinator.migration.MigrationIntake;
 import dev.shunt.coordinator.migration.Migrations;
 import dev.shunt.coordinator.migration.Reversals;
-import dev.shunt.coordinator.migration.SetAsideRebuilds;
 import dev.shunt.coordinator.term.Faults;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.loop.Futures;
@@ -178,8 +178,8 @@ public final class Administration {
     private static MigrationApi.ApplyRequest checked(MigrationApi.ApplyRequest request) {
         Requests.require(!request.token().isEmpty(), "the token is empty");
         Requests.require(
-                !request.token().startsWith(SetAsideRebuilds.TOKEN_PREFIX),
-                "tokens that start with " + SetAsideRebuilds.TOKEN_PREFIX + " are the cluster's own");
+                !Initiator.of(request.token()).isTheCluster(),
+                "tokens that start with " + Initiator.SET_ASIDE.token("") + " are the cluster's own");
         var _ = checked(request.plan());
         return request;
     }

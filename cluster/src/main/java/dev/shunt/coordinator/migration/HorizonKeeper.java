@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.admin.Initiator;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.algebra.ClockTables;
@@ -24,7 +25,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class HorizonKeeper {
     private static final Logger LOG = LoggerFactory.getLogger(HorizonKeeper.class);
-    private static final String TOKEN_PREFIX = SetAsideRebuilds.TOKEN_PREFIX + "horizons-";
 
     /** No horizon moves more often. Most tries find nothing to do. */
     private static final Duration EVERY = Duration.ofHours(1);
@@ -58,7 +58,7 @@ public final class HorizonKeeper {
         boolean othersWait =
                 term.ledger().setAside().withViewsIn(journal.live()).stream().anyMatch(SetAside::isCatchingUp);
         Optional<RunningMigration> own = journal.running().stream()
-                .filter(running -> running.migration().submission().token().startsWith(TOKEN_PREFIX))
+                .filter(running -> running.migration().submission().initiator() == Initiator.HORIZONS)
                 .findFirst();
         if (own.isPresent()) {
             if (!own.get().swapped()
@@ -93,7 +93,7 @@ public final class HorizonKeeper {
         busy = true;
         triedAt = term.loop().now();
         term.await(
-                apply.apply(SetAsideRebuilds.request(journal, PlanOptions.MOVING_HORIZONS, TOKEN_PREFIX)),
+                apply.apply(SetAsideRebuilds.request(journal, PlanOptions.MOVING_HORIZONS, Initiator.HORIZONS)),
                 reply -> {
                     busy = false;
                     reply.problem()

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.admin.Initiator;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
@@ -64,7 +65,7 @@ final class LongRounds {
         term.await(
                 admissions.preview(
                         journal,
-                        SetAsideRebuilds.request(journal, options, SetAsideRebuilds.TOKEN_PREFIX)
+                        SetAsideRebuilds.request(journal, options, Initiator.SET_ASIDE)
                                 .plan()),
                 admission -> follow(round, admission),
                 failure -> LOG.warn("could not estimate the views {}, which are behind", views, failure));

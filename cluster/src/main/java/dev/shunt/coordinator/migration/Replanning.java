@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.admin.Initiator;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.algebra.ClockTables;
@@ -33,7 +34,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class Replanning {
     private static final Logger LOG = LoggerFactory.getLogger(Replanning.class);
-    private static final String TOKEN_PREFIX = SetAsideRebuilds.TOKEN_PREFIX + "outdated-";
     private static final int WITHHOLDING_LEVEL = 6;
     private static final Duration PAUSE = Duration.ofSeconds(10);
 
@@ -163,7 +163,7 @@ public final class Replanning {
     }
 
     private void begin(Journal journal) {
-        ApplyRequest request = SetAsideRebuilds.request(journal, OPTIONS, TOKEN_PREFIX);
+        ApplyRequest request = SetAsideRebuilds.request(journal, OPTIONS, Initiator.REPLANNING);
         lastToken = Optional.of(request.token());
         triedAt = term.loop().now();
         long inherited = countInherited(journal);

@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.migration;
 
+import dev.shunt.admin.Initiator;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.PlanRequest;
@@ -40,9 +41,6 @@ import org.slf4j.LoggerFactory;
  * migration that is merely in the way, it is the other way round.
  */
 public final class SetAsideRebuilds {
-    /** Tells these rebuilds from people's migrations, so no client may use it. */
-    public static final String TOKEN_PREFIX = "set-aside-";
-
     private static final Logger LOG = LoggerFactory.getLogger(SetAsideRebuilds.class);
     private static final String AUTHOR = "the cluster";
     static final PlanOptions OPTIONS = new PlanOptions(false, false, false, Optional.empty());
@@ -131,10 +129,10 @@ public final class SetAsideRebuilds {
     }
 
     /** With no edits, it keeps whatever goes live while it is planned or queued. */
-    static ApplyRequest request(Journal journal, PlanOptions options, String tokenPrefix) {
+    static ApplyRequest request(Journal journal, PlanOptions options, Initiator initiator) {
         return ApplyRequest.of(
                         new PlanRequest(List.of(), options).with(Edits.tracked(List.of())),
-                        tokenPrefix + (journal.lastMigration() + 1),
+                        initiator.token(Long.toString(journal.lastMigration() + 1)),
                         AUTHOR)
                 .following(journal.revision());
     }
@@ -241,7 +239,7 @@ public final class SetAsideRebuilds {
     }
 
     static boolean isOwn(Submission submission) {
-        return submission.token().startsWith(TOKEN_PREFIX);
+        return submission.initiator().isTheCluster();
     }
 
     private boolean isDue(List<SetAside> groups) {
@@ -274,7 +272,7 @@ public final class SetAsideRebuilds {
         requestsUnderWay++;
         triedAt = term.state().published().point();
         term.await(
-                apply.apply(request(journal, OPTIONS, TOKEN_PREFIX)),
+                apply.apply(request(journal, OPTIONS, Initiator.SET_ASIDE)),
                 reply -> {
                     requestsUnderWay--;
                     if (term.state().journal().lastMigration() == journal.lastMigration()) {

@@ -5,7 +5,6 @@ import dev.shunt.change.ChangeClass;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.TableChange;
-import dev.shunt.coordinator.migration.SetAsideRebuilds;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.Catalog;
@@ -406,7 +405,7 @@ public final class MigrationAudit implements Observer {
         Journal journal = commit.before().journal();
         Migration migration = journal.running(step.migration()).orElseThrow().migration();
         List<Long> inTheWay = journal.queue().entries().stream()
-                .filter(entry -> entry.submission().token().startsWith(SetAsideRebuilds.TOKEN_PREFIX)
+                .filter(entry -> entry.submission().initiator().isTheCluster()
                         || (migration.hold()
                                 && entry.claim().onlyBuildsAgain()
                                 && !entry.submission().hold()))

@@ -24,17 +24,14 @@ public record ShardSnapshot(
         SavedRanges saved,
         RunStore runs,
         RunStore temporaryRuns) {
-    /** The purposes of spaces whose runs are never merged start with this. */
-    public static final String FROZEN = "backfill ";
-
     /** Where a shard's state keeps one store of {@link #now}. */
     public static Space nowSpace(BackfillId backfill, StoreId store) {
-        return new Space(new StoreId(backfill.store()), FROZEN + backfill.fill() + " snapshot " + store.number());
+        return Space.frozen(new StoreId(backfill.store()), backfill.fill() + " snapshot " + store.number());
     }
 
     /** Likewise of {@link #before}. */
     public static Space beforeSpace(BackfillId backfill, StoreId store) {
-        return new Space(new StoreId(backfill.store()), FROZEN + backfill.fill() + " before " + store.number());
+        return Space.frozen(new StoreId(backfill.store()), backfill.fill() + " before " + store.number());
     }
 
     /** False for a checkpoint that was cut after the scan's end. A space that is missing would read as an empty store. */

@@ -55,11 +55,6 @@ public final class ShardBackfill {
         ATTACHED
     }
 
-    /** The purposes of its spaces start with one of these. The state merges the runs of a buffer, and leaves the others as they are. */
-    private static final String FROZEN = ShardSnapshot.FROZEN;
-
-    private static final String BUFFER = "buffer of backfill ";
-
     private static final byte NOTHING_SAVED = 0;
     private static final byte RANGES_SAVED = 1;
     private static final byte IS_ATTACHED = 2;
@@ -91,7 +86,7 @@ public final class ShardBackfill {
     ShardBackfill(Backfill backfill, ShardState state, long newCohort, Program program) {
         this.backfill = backfill;
         this.state = state;
-        buffer = new Space(backfill.store(), BUFFER + backfill.id().fill());
+        buffer = Space.buffer(backfill.store(), String.valueOf(backfill.id().fill()));
         planned = backfill;
         state.note(home(backfill.id())).ifPresentOrElse(this::restore, () -> {
             cohort = backfill.missed().map(missed -> (long) missed.round()).orElse(newCohort);
@@ -118,7 +113,7 @@ public final class ShardBackfill {
 
     /** The space that has its record as a note, and the runs of its saved ranges. */
     static Space home(BackfillId id) {
-        return new Space(new StoreId(id.store()), FROZEN + id.fill());
+        return Space.frozen(new StoreId(id.store()), String.valueOf(id.fill()));
     }
 
     private Space before(StoreId store) {
@@ -130,11 +125,11 @@ public final class ShardBackfill {
     }
 
     private Space lastSeen(StoreId store) {
-        return new Space(backfill.store(), FROZEN + backfill.id().fill() + " last seen " + store.number());
+        return Space.frozen(backfill.store(), backfill.id().fill() + " last seen " + store.number());
     }
 
     public static boolean isOfABackfill(Space space) {
-        return space.purpose().startsWith(FROZEN) || space.purpose().startsWith(BUFFER);
+        return space.role() != Space.Role.STATE;
     }
 
     /** Whether its store has been built, though it may have fallen behind since. */

@@ -131,7 +131,7 @@ public final class Cut {
         var holders = new HashMap<Run, Integer>();
         spaces.values().forEach(contents -> contents.onHeap().forEach(run -> holders.merge(run, 1, Integer::sum)));
         spaces.forEach((space, contents) -> {
-            if (MergePolicy.isFrozen(space)) {
+            if (space.role() == Space.Role.FROZEN) {
                 contents.onHeap().forEach(holders::remove);
                 contents.onHeap().forEach(run -> merges.add(Merge.move(run)));
             }

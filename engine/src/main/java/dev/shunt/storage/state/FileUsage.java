@@ -49,7 +49,7 @@ final class FileUsage {
         var changes = new LinkedHashMap<FileRun, Integer>();
         after.forEach(run -> add(changes, run, 1));
         before.forEach(run -> add(changes, run, -1));
-        boolean frozen = MergePolicy.isFrozen(space);
+        boolean frozen = space.role() == Space.Role.FROZEN;
         changes.forEach((run, change) -> hold(run, change, frozen));
     }
 

@@ -32,7 +32,7 @@ record Merge(BatchShape shape, List<Run> runs, boolean dropsTombstones) {
         return new Merge(
                 trace.shape(),
                 List.copyOf(trace.runs().subList(from, until)),
-                from == 0 && space.purpose().isEmpty() && trace.shape().combine() instanceof Combine.KeepLatest);
+                from == 0 && space.role() == Space.Role.STATE && trace.shape().combine() instanceof Combine.KeepLatest);
     }
 
     /** Whether its result can take the place of a trace's runs from this one on. */

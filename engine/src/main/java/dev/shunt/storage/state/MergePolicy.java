@@ -27,11 +27,6 @@ final class MergePolicy {
 
     private MergePolicy() {}
 
-    /** Whether a space's runs keep their number and their order. Its owner reads them once, so merging would gain nothing. */
-    static boolean isFrozen(Space space) {
-        return !space.purpose().isEmpty() && !space.purpose().startsWith("buffer");
-    }
-
     /**
      * Cuts a trace where the number of its runs' holders changes. A merge across such a place would give a fork its own copy of
      * rows that it shares with its origin.
@@ -56,7 +51,7 @@ final class MergePolicy {
     static List<Merge> due(
             Space space, SpaceContents contents, ToIntFunction<Run> holders, int mergedRuns, int leastRows) {
         var due = new ArrayList<Merge>();
-        if (!isFrozen(space)) {
+        if (space.role() != Space.Role.FROZEN) {
             for (Trace trace : contents.traces().values()) {
                 forEachStretch(trace, holders, (first, until) -> {
                     for (int from = first; from < until - 1; ) {
