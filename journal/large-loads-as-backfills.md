@@ -65,6 +65,9 @@ So the target of 5 s was not shown. The 29 s of processor time would need six fr
 | `mixture` | 2 | Two changes did not end in 240 s. They queued for a round that four faults kept from ending, and then stood at 99% behind the next load, whose parts their views took |
 | `heavy` | 0 | A writer waited 12.6 s, and a view that was behind stood still for 49 s. It has no large load |
 
+With the threshold of 16, `mixture` ran again on that seed, at a load of 88, and had one round. All changes ended, but one waited 123 s for an `UPDATE` of 339,000 rows that had none.
+That run also found [a wrong answer](aborting-an-epoch.md#a-wrong-answer-the-dataflow-stays), before its round.
+
 ## What stands in the way
 - **A view that a migration uses still takes every part,** and so does the migration's own state. Both would need the round to reach into hidden stores, whose inputs have fills.
 - **Only rows written count.** Appending 500,000 events below sessions writes few, but each part reads the same partitions of the window again. It takes 92 to 120 s of processor time in parts, and took 33 and 49 in a round,

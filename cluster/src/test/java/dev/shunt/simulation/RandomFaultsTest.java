@@ -54,6 +54,11 @@ class RandomFaultsTest {
     }
 
     @Test
+    void loadsAppearWholeThoughHeavyWritesShareTheirEpochsThroughAStorm() {
+        storm(Math.ceilDiv(SEEDS, 20), RandomRun::withHeavyWritesAmongParts);
+    }
+
+    @Test
     void everyPromiseHoldsWhileNodesAreAlsoSlow() {
         storm(Math.ceilDiv(SEEDS, 5), RandomRun::withSlowNodes);
     }

@@ -123,6 +123,24 @@ final class RandomRun {
         return world;
     }
 
+    /** An epoch has room for a load's last part and for other writes, of which many are heavy. */
+    static World withHeavyWritesAmongParts(long seed) {
+        var world = new World(seed);
+        Setup drawn = Setup.draw(world);
+        var limits =
+                new Limits(drawn.limits().backlogBytes(), 100, drawn.limits().fanOutEntries(), world.between(2, 12));
+        var run = new RandomRun(world, drawn.with(limits), seed % 2 == 0, seed % 7 == 0, seed % 5 == 0);
+        run.cluster.traffic.alsoCopy();
+        run.heavyWritesInSeries = true;
+        run.extraTime = ofSeconds(20);
+        run.slowLoadsDown();
+        if (seed % 3 == 0) {
+            run.keepBeginningLoadRounds();
+        }
+        run.runWithHeavyWrites();
+        return world;
+    }
+
     /** These loads are too small for the coordinator to want one, but it must be right at any moment at which the ledger takes it. */
     private void keepBeginningLoadRounds() {
         world.after(world.upTo(ofMillis(500)), () -> {
