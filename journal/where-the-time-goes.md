@@ -146,3 +146,5 @@ The changes take three times the limit for their work, and four and a half times
 ## A dead node, a frozen coordinator and a lost zone
 With the [fixed part of the work](write-window.md#work-that-does-not-depend-on-the-rows) learnt apart, do writers start at their rate? And do the three faults of the [earlier run](earlier-benchmarks.md#forty-machines-before-b213ac10) now stay within the 10 s, and 1.5 times the time?
 Losing a zone copies a third of 3 billion rows' replicas among 27 machines, which no smaller cluster would show.
+
+The run's logs were lost, so a second has 21 machines, the fewest on which the coordinator leads no shard. Its question is why all shards went back to a checkpoint four more times after the zone was lost.
