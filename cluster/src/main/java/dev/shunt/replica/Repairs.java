@@ -42,6 +42,8 @@ final class Repairs {
     private final CopyLimits limits;
     private final Function<ShardId, Replica> replicas;
     private final Downloader downloader;
+    private final CopyPace pace =
+            new CopyPace(Runtime.getRuntime().availableProcessors(), Credits.OF_NODE::areEpochsLate);
     private volatile boolean gentle;
     private volatile Set<ShardId> elastic = Set.of();
 
@@ -93,7 +95,7 @@ final class Repairs {
                     repair.copy(
                             offered.manifests(),
                             offered.installed(),
-                            file -> givingWay(shard, downloader.source(source, offer, file)));
+                            file -> givingWay(shard, offered.whole(), downloader.source(source, offer, file)));
                 } finally {
                     limits.endReceiving(offer);
                     var _ = transport.send(source, WITHDRAW, offer);
@@ -104,11 +106,14 @@ final class Repairs {
     }
 
     /** While it waits it asks for no further chunk, which spares the source, the link and the disk too. */
-    private ReplicaFiles.Source givingWay(ShardId shard, ReplicaFiles.Source download) {
+    private ReplicaFiles.Source givingWay(ShardId shard, boolean whole, ReplicaFiles.Source download) {
         return pieces -> download.copyTo(piece -> {
             pieces.accept(piece);
             if (elastic.contains(shard)) {
                 Credits.OF_NODE.giveWay();
+                if (whole) {
+                    var _ = pace.took(piece.length);
+                }
             }
         });
     }

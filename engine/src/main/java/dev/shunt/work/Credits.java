@@ -118,7 +118,7 @@ public final class Credits {
     }
 
     /** Whether the running epoch is late, or follows one that was, whichever node is to blame. */
-    boolean areEpochsLate() {
+    public boolean areEpochsLate() {
         Epoch epoch = running;
         return epoch != null && clock.getAsLong() - epoch.lateAt >= 0;
     }
