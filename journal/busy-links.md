@@ -87,3 +87,8 @@ Three nodes shared three cores, at a load of 45 to 125 on 32, where the worst la
 
 The verdict now comes 3.3 to 4.6 s after the cap. **What is left** is the handover, which goes through the same link and took up to 3.7 s. The one late read was of every row of a view, and began before the verdict.
 The second fix needs feature level 6.
+
+With all three, `slow` held with its failing seed, 16183, but a write waited 9.7 s. It had begun to wait 4.5 s before the cap, while others on its node went on. Its writer had lost two transactions to an earlier fault,
+and two more waits of 5.1 and 5.2 s in our records also came after a bad link. A failed transaction's message that gives up its row locks is not sent again, and the coordinator kept them for 15 minutes, so the next `DELETE` of such a key
+sat out the 5 s for an idle holder. A lock is now dropped after 7 s unless its node reports the transaction as open. The record has no keys of locks, so we staged it: a transaction is rolled back
+just after a call from its node has met a reset. Nine seconds later a `DELETE` of its key took 5.05 to 5.48 s before, and 0.02 to 0.29 s after, in three tries each. A reset alone does not lose the message.

@@ -123,6 +123,7 @@ public final class DeleteLocks {
     public void review() {
         table.keepOnlyThoseOf(gateway ->
                 gateway == NO_GATEWAY || roster.clientWork().anyMatch(work -> work.incarnation() == gateway));
+        table.forgetEndedTransactions();
         table.review();
     }
 

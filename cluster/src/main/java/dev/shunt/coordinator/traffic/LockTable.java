@@ -195,6 +195,13 @@ final class LockTable {
                         && clock.get().minus(locks.getValue().at).compareTo(UNTIL_HEARD) >= 0);
     }
 
+    /** The end of a transaction that fails because a link does is not heard of, and each of its keys would hold somebody up. */
+    void forgetEndedTransactions() {
+        held.entrySet()
+                .removeIf(locks -> clock.get().minus(locks.getValue().at).compareTo(LONGEST_WAIT) >= 0
+                        && !isOpen.test(locks.getKey()));
+    }
+
     void review() {
         Duration now = clock.get();
         held.values().removeIf(locks -> now.minus(locks.at).compareTo(LONGEST_IDLE) > 0);

@@ -174,6 +174,23 @@ class LockTableTest {
         assertThat(lock(3, 12)).isNotDone();
     }
 
+    @Test
+    void soAreThoseOfATransactionWhoseEndWasNotHeardOf() {
+        table.learnOpenTransactions(holder(2)::equals);
+        var _ = lock(1, 10);
+        var _ = lock(2, 20);
+        now = LockTable.LONGEST_WAIT;
+        var _ = lock(3, 30);
+
+        table.forgetEndedTransactions();
+
+        assertThat(lock(4, 10)).isDone();
+        assertThat(lock(5, 20)).as("behind an open transaction").isNotDone();
+        assertThat(lock(6, 30))
+                .as("behind one that may not have been reported yet")
+                .isNotDone();
+    }
+
     private CompletableFuture<Void> lock(int holder, int... keys) {
         return table.lock(holder(holder), keys(true, keys));
     }
