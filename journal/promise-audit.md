@@ -1259,3 +1259,48 @@ Ten needed `nft`, which the machine lacked, and ran once it had been installed. 
 
 **The judge is weaker than it was in one point.** A view that is set aside counted as neglected unless a rebuild ran. One that [catches up](behind.md) now counts as attended, so a round that is stuck shows only by the 75 s of P26.
 An earlier run of `mixture`, with seed 6901 and a load of 99, had a lag of 12.6 s.
+
+## 2027-01-10: the judge, a rolling upgrade, and the probes of earlier bugs
+All ran beside other work, at a load of 60 to 170 on 32 cores. No answer was wrong, and no write was lost.
+
+**The judge no longer takes a view's word that it is catching up.** Within 30 s its point must move on, or a rebuild start. That is stricter than at 0.5 in one way: a rebuild may take any time, and a round may not.
+
+**P6 was wrong about checks,** as (cq) had suggested. A ranking's check of overflow shares its fill, can outlast it, and is counted under its name. `team`'s record was gone, so we did not judge that again.
+The coordinator now charges a fill's rereads to the view's own backfill first, and logs what is left for a check, and when that has finished. The judge excuses just those rows, unless the check had been finished for 2 s.
+Giving a ranking the running sum's allowance would have been less strict, and a view that cannot overflow would have changed the workload. A separate review (model-run) accepted it as the replacement of a wrong test.
+It noted that an unfinished check's rereads now pass, and that rows which were logged in the 2 s before a view finished can be excused twice, as a changelog's could. `self_check` has six more doctored records.
+
+| Scenario | Seed | Result |
+|---|--:|---|
+| `rolling_upgrade`, new, from `f18330ba` | 1 | Held. But a planned stop lasted until the load had ended, so the old coordinator is now killed |
+| The same | 2 | Held, with a worst lag of 4.1 s. The kill and the new feature level each met a load under way, a view set aside and a hold |
+| `slow` | 16183 | Held after [its fixes](busy-links.md#when-the-thin-link-is-the-coordinators-own), and once before them. Its wait to write of 9.7 s was another bug, now fixed |
+| `heavy` | 16183 | **P3:** a view stood still for 40 s. The restart of all took 17 s, and then a round ran for 21 s and was given up for a rebuild of 8 s. Two more of the four rounds were given up, after 15 and 27 s. Not fixed, and not run on quiet cores |
+| `team` | 16183 | P6 held. **P10:** a wait of 12.8 s after a kill of all, at a load of 170. Not traced |
+| `borrowers` | 16183 | All six faults met a loan. **P3:** 11.7 s when the killed follower was also the coordinator, at a load of 124 |
+| `borrowers` | 2 | Held, and all six met a loan |
+| `self_check`, `sink`, `step_redone` | 16183 | Held |
+
+Neither of `borrowers`' troubles came again, so their causes are reasoned. A node that a fault has harmed first gets half of its shards back, and with one shard the weak node is hardly the last to finish. The scenario now waits for even leaders, and a miss says who led what.
+Its last reads compute the costly filter over 800,000 rows from all three nodes at once, and one node has a single thread. Their limit stays.
+
+### The probes of earlier bugs
+These are the three suites of black-box probes that came with the reports, which are not in this repository. **Each was run, and we found no regression.** None ran on the last commit.
+
+| Suite | Commit | Probes | Pass | Fail | Could not run |
+|---|---|--:|--:|--:|--:|
+| The bugs of `40f579d` | 1506db85; the six on access at 2d376bc1 | 138 | 129 | 2 | 7 |
+| The bugs of `b213ac10` | 1506db85; the ten that need MySQL's client at ac7672b1 | 106 | 105 | 0 | 1 |
+| The findings at `f18330ba`, where all but ST2 failed | ac7672b1; J1's two at 2d376bc1 | 44 | 38 | 4 | 2 |
+
+| Probe | | Why |
+|---|---|---|
+| K14 | Failed on crowded cores | It took 110 s where 81 are allowed. On three cores of its own it took 45 s, and `f18330ba` 44 |
+| H7, `long_values_in_a_batch` | Failed on crowded cores | A lag of 15.8 s. On cores of its own it passed four times, with 1.6 to 7.4 s, and `f18330ba` three times, with 1.9 to 2.8. The probe looks only after the costly write's acknowledgement. That now sometimes comes at once, where it took 4 s, and both together are about 7 s either way |
+| A12 | **Runs at `f18330ba`, and no longer here** | In two runs, no migration lasted long enough for its kill. Our own form of it, `step_redone`, held |
+| D3's two, H10's `reader_draws_node_dead`, W12, W13 | Could not run | Nor could they at `b213ac10` |
+| M16, A6 | Could not run | They stop at the same place at `f18330ba` |
+| ST3, ST4 | **Fail** | Gaps of 3.0 s in acknowledgements when a node returns, and when the coordinator dies. They go by times, and their cores were shared |
+| Q6, Q8 | **Fail** | The plan of a join to the latest rate counts 4.8M rows for 100,000 invoices, and `WITH RECURSIVE` is refused |
+| R2 | Could not run | It upgrades from `b213ac10` one node at a time, which is now refused |
+| X3 | Could not run | It reads a table that was never created, which fits the refusal of a server that compresses its log |

@@ -40,7 +40,7 @@ K10 was fixed before. K21, K50, K55, K57 and the first half of K58 are not bugs.
 Nor is it one that a plain `revert` is refused after a migration of only sources: it would otherwise undo an earlier migration than the history's last.
 
 ### Leads
-- A ranking's table [was read again after a failover](../promise-audit.md), though a checkpoint held its rows (cq). It was seen once, and is not traced.
+- A ranking's table [was read again after a failover](../promise-audit.md), though a checkpoint held its rows (cq). That was most likely for its check, which the log now tells apart.
 - A node ended twice, and its log was not kept. [A race that fits both cases](migration-ended-while-its-swap-was-decided.md) is fixed, but is not proven to have been the cause.
 - A pause of all nodes counts towards a transaction's allowance, and another table's cheap views may be set aside with it. A node that is reached only through a third is not told when it may stop.
 - The check for MySQL's lost commits sees only each server's highest GTID. A name that is dropped while an `apply` is being planned may keep that grant. Long rows that are not yet in a file are read without a turn.
