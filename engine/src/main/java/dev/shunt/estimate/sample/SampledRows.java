@@ -27,11 +27,11 @@ public record SampledRows(
         return new SampledRows(encoded, weight * factor, storedRows * factor, storedRowBytes, partitionRows);
     }
 
-    /** How many they stand for. */
     List<Object[]> decoded() {
         return encoded.stream().map(RowCodec::decode).toList();
     }
 
+    /** How many they stand for. */
     public double rows() {
         return weight * encoded.size();
     }
