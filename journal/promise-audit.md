@@ -1277,6 +1277,7 @@ It noted that an unfinished check's rereads now pass, and that rows which were l
 | `slow` | 16183 | Held after [its fixes](busy-links.md#when-the-thin-link-is-the-coordinators-own), and once before them. Its wait to write of 9.7 s was another bug, now fixed |
 | `heavy` | 16183 | **P3:** a view stood still for 40 s. The restart of all took 17 s, and then a round ran for 21 s and was given up for a rebuild of 8 s. Two more of the four rounds were given up, after 15 and 27 s. Not fixed, and not run on quiet cores |
 | `team` | 16183 | P6 held. **P10:** a wait of 12.8 s after a kill of all, at a load of 170. Not traced |
+| The same, with the fix of row locks, on three cores of its own | 16183 | Held. The log showed that `ranked` has a check. No run has yet needed the new excuse, which only `self_check` has exercised |
 | `borrowers` | 16183 | All six faults met a loan. **P3:** 11.7 s when the killed follower was also the coordinator, at a load of 124 |
 | `borrowers` | 2 | Held, and all six met a loan |
 | `self_check`, `sink`, `step_redone` | 16183 | Held |
