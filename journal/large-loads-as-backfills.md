@@ -67,6 +67,7 @@ So the target of 5 s was not shown. The 29 s of processor time would need six fr
 
 With the threshold of 16, `mixture` ran again on that seed, at a load of 88, and had one round. All changes ended, but one waited 123 s for an `UPDATE` of 339,000 rows that had none.
 That run also found [a wrong answer](aborting-an-epoch.md#a-wrong-answer-the-dataflow-stays), before its round.
+After that fix, on three cores, its answers were right and it had no round. But a view that was set aside stood still for 55 s, through two kills of all nodes, where 30 are allowed.
 
 ## What stands in the way
 - **A view that a migration uses still takes every part,** and so does the migration's own state. Both would need the round to reach into hidden stores, whose inputs have fills.
