@@ -70,7 +70,8 @@ final class FieldDecoder {
     private String ofAvro(int column, JsonNode value, String written, Type type) {
         boolean isDocument = type.kind() == Type.Kind.JSONB || type.kind() == Type.Kind.JSON;
         if (value.isNumber()) {
-            return undescribed(column, value, type);
+            // In a document, NaN is a string.
+            return isDocument ? value.toString() : undescribed(column, value, type);
         }
         require(
                 !written.equals("bytes") || !type.kind().number(),
@@ -139,7 +140,9 @@ final class FieldDecoder {
                 && value.isNumber()) {
             require(
                     spec.timestamps().isPresent(),
-                    "it is a number with no schema; set timestamps to millis, micros or nanos");
+                    spec.format() == SourceSpec.Format.AVRO
+                            ? "it is a number, and its schema gives no unit; set timestamps to millis, micros or nanos"
+                            : "it is a number with no schema; set timestamps to millis, micros or nanos");
             ChronoUnit unit = ChronoUnit.valueOf(spec.timestamps().get().name());
             return kind == Type.Kind.TIME ? time(value, unit) : timestamp(value, unit);
         } else if (kind == Type.Kind.INTERVAL && value.isNumber() && spec.hasDebeziumsEnvelope()) {

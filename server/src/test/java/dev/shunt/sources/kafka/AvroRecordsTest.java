@@ -74,10 +74,16 @@ class AvroRecordsTest {
     }
 
     @Test
+    void notANumberIsAStringInADocument() {
+        byte[] value = registry.frame(record(ID + ",{'name':'v','type':'double'}"), "02" + "000000000000f87f");
+        assertThat(rowOf(decoder("none", "jsonb"), null, value)).containsExactly("1", "\"NaN\"");
+    }
+
+    @Test
     void nothingIsGuessed() {
         byte[] count = withV("'long'", "1000");
         assertThatThrownBy(() -> rowOf(decoder("none", "timestamp"), null, count))
-                .hasMessageContaining("set timestamps");
+                .hasMessageContaining("gives no unit; set timestamps");
         settings.put("timestamps", "millis");
         assertThat(rowOf(decoder("none", "timestamp"), null, count)).contains("1970-01-01 00:00:01");
         // In Base64 these are "1234".
