@@ -24,3 +24,7 @@ became `{null : 1}`, which is no JSON and broke the next `->`; such an object is
 numbering of accumulators, which a cluster does not.
 
 **Left out.** `L`, `V`, `EEEE`, `RN` and `TH` in `to_char`. A whole row on the optional side of an outer join needs a key, to tell it from a row of NULLs.
+
+**Large groups.** One group of 27 MB under `json_agg` or `array_agg` ended a node of 1.5 GB, and again after each rebuild; 0.5 survived the same write. The gathered array is the key
+of a `MAX`, and thread dumps showed two sorts, a checkpoint and a merge encoding it at once. A group of over 1 MB now reserves twelve times its size. On that node 14 MB stay fresh,
+19 MB are set aside, and 27 MB fail the view (one run each). The copies themselves are still uncounted, so many such groups at once may still fill a heap. The real cure is not to store a result as a key.

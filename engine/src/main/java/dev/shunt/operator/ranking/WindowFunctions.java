@@ -32,6 +32,11 @@ import java.util.function.Predicate;
  * prefix tells whether the first row is still to come, and {@link DirtyPages} puts its result into the suffix.
  */
 final class WindowFunctions implements Calculation {
+    /** What a group gathers is stored as a key. Sorting, a checkpoint and merges each copy that several times, at once and uncounted. */
+    private static final int COPIES_OF_A_KEY = 12;
+
+    private static final long LARGE_GROUP_BYTES = 1 << 20;
+
     /** For each copy of a row and each call: its frame, its argument and its result. */
     private static final int BYTES_PER_RESULT = 72;
 
@@ -86,7 +91,13 @@ final class WindowFunctions implements Calculation {
                 }
             }
             memory.resize(bytes);
-            return present.isEmpty() ? null : Folds.ofAll(call, present);
+            Object result = present.isEmpty() ? null : Folds.ofAll(call, present);
+            long gathered = call.kind() == WindowCall.Kind.GATHER ? LongValues.bytesOf(result) : 0;
+            if (gathered > LARGE_GROUP_BYTES) {
+                // Here a group that is too large can still stop only its own view.
+                memory.resize(Math.max(bytes, COPIES_OF_A_KEY * gathered));
+            }
+            return result;
         }
     }
 
