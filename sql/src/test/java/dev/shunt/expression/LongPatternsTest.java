@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.expression.builtin.DatePattern;
 import dev.shunt.expression.builtin.DateTemplate;
 import dev.shunt.expression.builtin.LikePattern;
+import dev.shunt.expression.builtin.NumberPattern;
 import dev.shunt.value.Supervision;
 import org.junit.jupiter.api.Test;
 
@@ -33,5 +34,11 @@ class LongPatternsTest {
                 .isNull();
         assertThat(Supervision.callWithin(32 << 20, () -> new DateTemplate(PATTERN)))
                 .isNotNull();
+    }
+
+    @Test
+    void aPatternOfANumberCountsItsParts() {
+        assertThat(Supervision.callWithin(1 << 20, () -> new NumberPattern("x".repeat(100_000))))
+                .isNull();
     }
 }

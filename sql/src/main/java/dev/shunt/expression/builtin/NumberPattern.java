@@ -24,6 +24,9 @@ public final class NumberPattern {
             Pattern.DOTALL);
     private static final Pattern ESCAPED = Pattern.compile("\\\\(.)", Pattern.DOTALL);
 
+    /** Each character can become an object, which takes as much memory as so many. */
+    private static final int CHARACTERS_PER_PART = 16;
+
     private static final int DIGITS_OF_DOUBLE = 15;
     private static final int DIGITS_OF_REAL = 6;
 
@@ -57,7 +60,7 @@ public final class NumberPattern {
     private int placesBeforeSign = -1;
 
     public NumberPattern(String pattern) {
-        Supervision.reserveText(pattern.length());
+        Supervision.reserveText((long) CHARACTERS_PER_PART * pattern.length());
         for (Matcher token = TOKEN.matcher(pattern); token.find(); ) {
             if (token.group("field") != null) {
                 add(fieldNamed(token.group("field").toUpperCase(Locale.ROOT)));
