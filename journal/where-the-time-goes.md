@@ -148,3 +148,6 @@ With the [fixed part of the work](write-window.md#work-that-does-not-depend-on-t
 Losing a zone copies a third of 3 billion rows' replicas among 27 machines, which no smaller cluster would show.
 
 The run's logs were lost, so a second has 21 machines, the fewest on which the coordinator leads no shard. Its question is why all shards went back to a checkpoint four more times after the zone was lost.
+
+## The release
+Does the released code hold its rate on forty machines, with no fault?
