@@ -98,7 +98,7 @@ class HostileReadersIT {
                 "SELECT length(regexp_replace(repeat('x', 1000000), '.*', repeat('\\&', 10000)))",
                 "SELECT cardinality(string_to_array(repeat('x', 1000), NULL)::char(10000000)[])",
                 "SELECT cardinality(string_to_array(repeat('x', 200000), NULL)::char(16000)[])",
-                "SELECT " + "quote_ident(".repeat(18) + "current_user" + ")".repeat(18),
+                "SELECT " + "pg_size_pretty(length(".repeat(18) + "current_user" + "))".repeat(18),
                 "SELECT " + "*,".repeat(100_000) + "1 FROM (SELECT " + list(1600, "1 AS c%d") + ") s",
                 "SELECT 1 FROM (SELECT 1 AS a) s GROUP BY ROLLUP (" + "a,".repeat(40_000) + "a)",
                 "DELETE FROM broad WHERE id IN (" + list(400_000, "%d") + ")",
