@@ -65,6 +65,13 @@ One robbed machine is enough for that, so twelve ran `parcels` with the load tha
 **It gained nothing, and cost that machine's backfill a fifth or more.** The threads wait for each other, for the transport and for the hypervisor, and hardly for a backfill at nice 5.
 The run did show [what the window got wrong](write-window.md#work-that-does-not-depend-on-the-rows).
 
+## Whole copies are paced by their bytes
+After a lost zone, each node took in third copies at over 100 MB/s. The threads that credits hold used a third of a core for that, and the transport and the kernel over one more.
+While epochs are late, `CopyPace` now gives whole copies what an eighth of the cores can move: 32 MB/s on four. One small chunk at a time, as for a node with a thin link, would tie their speed to the round trip, and was not built.
+
+[One run of each](where-the-time-goes.md#a-dead-node-a-frozen-coordinator-and-a-lost-zone), on different machines, gave writers about 65% of their rate during the copies, against 45%. That is weak evidence.
+The last copy began after 29 s, against 32, so they mostly still ran at full speed: with fewer writes epochs are on time again. Pacing by the writers' waits might do better.
+
 ## Lines and constants
 | | Before | After |
 |---|--:|--:|
@@ -78,7 +85,7 @@ The run did show [what the window got wrong](write-window.md#work-that-does-not-
 So the code grew. One rule now covers seven kinds of work, where the gate covered one.
 
 ## Not done
-- **Credits for the link and the disk.** A third copy slows down only as far as it gives way for the cores. So `CopyLimits` stays: it bounds the copies that one source sends, and checks that a copy fits.
+- **Credits for the link and the disk.** Only a whole copy's receiver counts bytes. So `CopyLimits` stays: it bounds the copies that one source sends, and checks that a copy fits.
 - Only an epoch's tasks count as prompt. Sessions, the log and the JVM's compiler compete by priority, and so does elastic code that never calls `giveWay`.
 - Long scans still take turns on half the cores.
 - The coordinator leads a full share of shards. With two shards a node, one fewer for it means three for another.

@@ -147,7 +147,31 @@ The changes take three times the limit for their work, and four and a half times
 With the [fixed part of the work](write-window.md#work-that-does-not-depend-on-the-rows) learnt apart, do writers start at their rate? And do the three faults of the [earlier run](earlier-benchmarks.md#forty-machines-before-b213ac10) now stay within the 10 s, and 1.5 times the time?
 Losing a zone copies a third of 3 billion rows' replicas among 27 machines, which no smaller cluster would show.
 
-The run's logs were lost, so a second has 21 machines, the fewest on which the coordinator leads no shard. Its question is why all shards went back to a checkpoint four more times after the zone was lost.
+[The run](results/parcels-3B-three-faults.txt) took 58 core-hours. Its machines were slower than those above, by the first build's 215 s, and no run without faults had them. The clients used only nodes that stayed up. The totals and invariants were right.
+
+| Fault | During | That change took, s | In the fifth run |
+|---|---|--:|--:|
+| A voter lost its power, and started again after 10 s | 05 | 34 | 13 |
+| The coordinator was frozen for 30 s | 06 | 43 | 16 |
+| A zone of 13 machines was cut off for good | 11 | 299 | 66 |
+
+**Neither target held.** The changes took 465 s, writers got 52% of their rate and at worst nothing for 10 s, and **the worst lag was 15.7 s.** Writers had also started slowly again, and were up to 40 s behind in the steady phase.
+After the zone was lost, change 11 waited four more times for a new generation, for 3 to 8 s each. **We do not know why, nor when the lag peaked:** the nodes' logs were too large to fetch, and we gave the machines back before we saw that.
+
+So two more runs had 21 machines, the fewest on which the coordinator leads no shard, with 1.2 billion rows and 55,000 changes a second. Each lost a zone in change 05, and took about 22 core-hours.
+
+| | [Copies at full speed](results/parcels-21-machines-lost-zone.txt) | [Paced](results/parcels-21-machines-lost-zone-paced.txt), on other machines |
+|---|--:|--:|
+| Writers' rate in the 30 s in which third copies were made | about 45% | about 65% |
+| Received by each machine then, MB/s | 114-161 | 100-122 |
+| Changes 05 to 12, s | 212 | 288 |
+| The rate during the changes; in the worst 10 s | 100%; 24% | 94%; 3% |
+| The worst lag, s | 8.1 | 9.9 |
+| Returns to a checkpoint for a slow disk, after the loss | 0 | 1 |
+
+- **Third copies took about half of each machine for 30 s.** Credits did not see that, as it is the transport's and the kernel's time. They are now [paced by their bytes](credits.md#whole-copies-are-paced-by-their-bytes).
+- **What cost the second run its rate was a disk that flushed in 480 ms.** After 27 s all shards went back to a checkpoint, and twelve machines then led 84 shards, beside a backfill. Writers had a quarter of their rate for 20 s, and the shards moved back 42 s later.
+  With two replicas left, each of that node's shards has only one other place to go. The four returns on forty machines may have been the same. Whether to move shards at all then is open.
 
 ## The release
 Does the released code hold its rate on forty machines, with no fault?
