@@ -80,7 +80,7 @@ class SourceTruthIT {
                     columns."raw.odd".unit_price = "unitPrice"
                     postgres = { url = "%s", user = "postgres", publication = "everything" }""".formatted(upstream.url()));
 
-            assertThat(runImport("other", graph).err()).contains("PostgreSQL source other");
+            assertThat(runImport("other", graph).err()).contains("PostgreSQL or Avro source other");
             assertThat(runImport("db", graph).err()).contains("log needs a primary key");
             upstream.execute("ALTER TABLE log ADD PRIMARY KEY (n)");
             assertThat(runImport("db", graph).out()).hasLineCount(2);
