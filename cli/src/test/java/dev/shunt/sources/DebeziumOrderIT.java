@@ -207,6 +207,30 @@ class DebeziumOrderIT {
     void soDoesOneWhoseSecondCopiesLieBehindAChangeOfTheNext() throws Exception {
         followAfterASnapshot();
         // The connector dies when one partition is ahead of the topic of transactions.
+        // The origin gets the second transaction late, so that the restart's comparison lets the first land alone.
+        String lastOfTheNext = logged(2, 2, 2, "u", 2, "y");
+        begin(1);
+        change(1, 1, "a", 0, "u", 1, "x");
+        produce(topic("a"), 0, "{\"id\":1}", logged(2, 1, 1, "u", 1, "y"));
+        restartConnector();
+        begin(1);
+        change(1, 2, "a", 1, "c", 2, "x");
+        end(1, "a", 2);
+        produce(topic("a"), 1, "{\"id\":2}", lastOfTheNext);
+        rig.await("source", State.STREAMING, "transaction 1 waits for 1 of its changes");
+        assertThat(rows()).containsExactly("a 1 old", "b 1 old");
+
+        change(1, 1, "a", 0, "u", 1, "x");
+        awaitRows("a 1 x", "a 2 x", "b 1 old");
+        change(2, 1, "a", 0, "u", 1, "y");
+        origin.apply("a", lastOfTheNext);
+        end(2, "a", 2);
+        awaitRows("a 1 y", "a 2 y", "b 1 old");
+    }
+
+    @Test
+    void afterARestartTransactionsWaitUntilTheStreamHasReachedTheOrigin() throws Exception {
+        followAfterASnapshot();
         begin(1);
         change(1, 1, "a", 0, "u", 1, "x");
         change(2, 1, "a", 0, "u", 1, "y");
@@ -215,11 +239,10 @@ class DebeziumOrderIT {
         change(1, 2, "a", 1, "c", 2, "x");
         end(1, "a", 2);
         change(2, 2, "a", 1, "u", 2, "y");
-        rig.await("source", State.STREAMING, "transaction 1 waits for 1 of its changes");
+        change(1, 1, "a", 0, "u", 1, "x");
+        rig.await("source", State.STREAMING, "with the origin, as the connector has started again");
         assertThat(rows()).containsExactly("a 1 old", "b 1 old");
 
-        change(1, 1, "a", 0, "u", 1, "x");
-        awaitRows("a 1 x", "a 2 x", "b 1 old");
         change(2, 1, "a", 0, "u", 1, "y");
         end(2, "a", 2);
         awaitRows("a 1 y", "a 2 y", "b 1 old");

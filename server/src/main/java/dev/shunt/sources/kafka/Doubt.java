@@ -20,7 +20,7 @@ sealed interface Doubt {
         return switch (this) {
             case OfACopy _ -> other;
             case OfNulls _ -> other instanceof OfTheStream lost && !lost.isExplained ? other : this;
-            case OfTheStream known -> known.isExplained && other instanceof OfTheStream ? other : this;
+            case OfTheStream known -> known.isExplained && !(other instanceof OfACopy) ? other : this;
         };
     }
 }
