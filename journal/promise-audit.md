@@ -1305,3 +1305,24 @@ These are the three suites of black-box probes that came with the reports, which
 | Q6, Q8 | **Fail** | The plan of a join to the latest rate counts 4.8M rows for 100,000 invoices, and `WITH RECURSIVE` is refused |
 | R2 | Could not run | It upgrades from `b213ac10` one node at a time, which is now refused |
 | X3 | Could not run | It reads a table that was never created, which fits the refusal of a server that compresses its log |
+
+## 2027-01-10: all of it at 584d3ff9
+Seed 14142, seven at a time, at first beside the unit tests, at a load of up to 161 on 32 cores. **51 of 55 held, two broke a promise, and two missed a fault's moment.** No answer was wrong, and no write was lost.
+None was run again, and the judge was not changed. An independent test (model-run) traced these from the records and logs.
+
+| Scenario | Finding | Cause |
+|---|---|---|
+| `pauses` | **P3:** three reads lacked a write for 10.1 to 10.2 s | At a load of up to 151, views moved only every 1.5 s or so, and were 3.6 s behind when the coordinator was paused. The failover took 6.5 s more. This is the known issue of a failover on crowded cores |
+| `pauses` | **P6:** a finished backfill of `running_a` was done again | The judge's mistake, as shown below |
+| `slow` | **P3 and P49:** two reads of every row lacked a write for 10.1 and 10.2 s | A follower that ran a tenth of the time was called slow only after 10 s. Until then views lagged by 5 s, and these reads took 4.2 s. Why it took so long is not traced: the crowded nodes' own slow tests raise the mark, and may have made it a mild case, which waits 5 s. It is now a known issue |
+| `replaced` | The third disk was replaced 3.6 s after the load had ended | The second node took 23 s to catch up, and was called slow meanwhile. The other two faults met the load, and all that was judged held |
+| `borrowers` | One of six faults found no loan | The logs show three loans in that migration, begun within 50 ms. The scenario counts only those that begin after the status has shown rows, which was the same moment. All that was judged held |
+
+**P6.** The view's backfill and that of its check shared a pass. The coordinator was paused 0.4 s after the check had finished, and no checkpoint held the last 172,173 rows.
+Each resumed with a pass of its own, which gives the history's 344,346 rows. The view's own finished first and stayed finished: its rows written never fell.
+The count then rose by 88,820, which is exactly what the coordinator logged for the check from then on.
+A running sum's check gets no excuse from the log. Its allowance from the status has two gaps: it starts only once the second backfill reads new rows, and until then it counts the lost range once.
+It also took that range from the old generation's last status, which no longer showed the unsaved work. The same case will be blamed again until the judge is mended.
+
+**No promise covers this:** in `borrowers`, a migration whose backfills ended after 11 s took 48 s. After a cut link, its views were compared on real keys for 37 s, and `joined_a_sum` went live undecided, as [the manual](../docs/changes.md#checks-on-real-keys) allows.
+The scenario's five other changes needed no such comparison. Why this one had no result from its sample is not traced.
