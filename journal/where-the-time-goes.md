@@ -175,3 +175,5 @@ So two more runs had 21 machines, the fewest on which the coordinator leads no s
 
 ## The release
 Does the released code hold its rate on forty machines, with no fault?
+
+A second run, of the same build on other machines, asks whether the first one was slow for its machines or for its code.
