@@ -36,7 +36,7 @@ All held the rate, no read failed and no invariant broke; contents were not comp
 | Steady CPU, cores | 9.3, 8.4, 7.9 | 8.2, 8.4, 8.0 | -2% |
 | Waiting for the host, s | 69.3, 14.1, 6.7 | 36.5, 10.9, 4.4 | |
 
-[Each run's output](../docs/results/parcels-20M-b213ac10-and-84b1a0e7.txt). The host was busy in the first pair of runs, which has the slowest changes of all, the release's, and the slowest first build, the new commit's.
+[Each run's output](results/parcels-20M-b213ac10-and-84b1a0e7.txt). The host was busy in the first pair of runs, which has the slowest changes of all, the release's, and the slowest first build, the new commit's.
 
 ## `parcels` at `b585075d`
 
@@ -62,7 +62,7 @@ With a few fixes less, and a quieter host.
 | Steady CPU, cores | 8.2, 7.7, 7.7 | 8.1, 8.3, 8.2 | +6% |
 | Waiting for the host, s | 7.6, 4.2, 4.6 | 8.8, 4.2, 3.7 | |
 
-[Each run's output](../docs/results/parcels-20M-b213ac10-and-b585075d.txt).
+[Each run's output](results/parcels-20M-b213ac10-and-b585075d.txt).
 
 ## `larkspur` at `b433d44a`
 
@@ -82,7 +82,7 @@ With a few fixes less, and a quieter host.
 | Steady CPU, cores | 8.5, 8.0, 8.1 | 7.9, 8.4, 8.3 | +2% |
 | Waiting for the host, s | 12.0, 5.0, 3.4 | 1.9, 1.7, 4.3 | |
 
-[Each run's output](../docs/results/larkspur-20M-b213ac10-and-b433d44a.txt). The first build's estimate is now within a factor of 2, but only because the build is slower.
+[Each run's output](results/larkspur-20M-b213ac10-and-b433d44a.txt). The first build's estimate is now within a factor of 2, but only because the build is slower.
 
 ## Earlier: `larkspur` at `f6332934`
 

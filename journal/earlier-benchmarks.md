@@ -409,7 +409,7 @@ scripts/bench-with-peers --duckdb-only --duckdb-threads 32 --nodes 5 --rows 2000
 Each commit ran its own `shunt bench`. The release's does not count a write's wait for its turn, and on `parcels` its writers were held back, so its times are kinder than at the full rate.
 But the machine's host was busier in the release's runs, which flatters the gain. Each file has those waits.
 
-| `parcels` ([each run](../docs/results/parcels-20M-3e0d3305-and-07521271.txt)) | `3e0d3305` | `07521271` | Target | |
+| `parcels` ([each run](results/parcels-20M-3e0d3305-and-07521271.txt)) | `3e0d3305` | `07521271` | Target | |
 |---|--:|--:|---|---|
 | The 12 changes, s | 120.6, 121.2, 131.0 | 20.0, 16.9, 19.7 | half of DuckDB's | **missed**: 0.56-0.72 times |
 | DuckDB on 32 threads, s | | 27.6, 30.0, 29.9 | | |
@@ -436,7 +436,7 @@ But the machine's host was busier in the release's runs, which flatters the gain
 Changes 05, 06 and 11 take about as long as DuckDB. During them the epochs cost as much processor time as the backfills, and at this size the JIT nearly as much again.
 The estimates that missed are the first builds', which were three times too high. Of the steady cores, epochs take 3.3, the log 1.1 and the JIT 0.9.
 
-| `larkspur` ([each run](../docs/results/larkspur-20M-3e0d3305-and-0367c8f7.txt)) | `3e0d3305` | `0367c8f7` | Target | |
+| `larkspur` ([each run](results/larkspur-20M-3e0d3305-and-0367c8f7.txt)) | `3e0d3305` | `0367c8f7` | Target | |
 |---|--:|--:|---|---|
 | The 14 changes, s | 31.3, 23.0, 23.7 | 11.3, 10.8, 10.8 | DuckDB's, at 100M rows | **1.5-1.6 times** here |
 | DuckDB on 32 threads, s | | 7.7, 7.1, 6.6 | | |
@@ -477,7 +477,7 @@ Forty virtual machines of 4 cores and 16 GB in three zones, one node each (`--sh
 some of their cores, and their speeds differ severalfold and change by the minute. The commands are those for several machines, above: each machine loaded a fortieth, and another was the client.
 Each column is one run. The two of `parcels` had different machines.
 
-| 100,000 changes/s | [`parcels`](../docs/results/parcels-3B-ef506977.txt) | [With faults](../docs/results/parcels-3B-faults-ef506977.txt) | [`larkspur`](../docs/results/larkspur-3B-db96b0da.txt) | Target | |
+| 100,000 changes/s | [`parcels`](results/parcels-3B-ef506977.txt) | [With faults](results/parcels-3B-faults-ef506977.txt) | [`larkspur`](results/larkspur-3B-db96b0da.txt) | Target | |
 |---|--:|--:|--:|--:|---|
 | All changes, s | 309 | 491 | 36 | 300; `larkspur` 25 | **missed** |
 | Changes 05, 06 and 11, s | 41, 51, 144 | 68, 73, 282 | | 90 each | **missed in 11** |
@@ -492,7 +492,7 @@ Each column is one run. The two of `parcels` had different machines.
 
 Each stage of a backfill waits for the slowest machine: in the three large changes the median one was 35-85% busy, and the busiest about 90%.
 Without faults, leaders were handed over about once a minute, and no shard went back to a checkpoint. No bound was passed.
-[A fourth run](../docs/results/parcels-3B-250k-db96b0da.txt) held **250,000 changes a second for ten minutes** on `parcels`, with a worst lag of 2.6 s.
+[A fourth run](results/parcels-3B-250k-db96b0da.txt) held **250,000 changes a second for ten minutes** on `parcels`, with a worst lag of 2.6 s.
 
 | Fault | During | It added | Target |
 |---|---|--:|--:|
@@ -515,7 +515,7 @@ No change was refused, no read failed and no invariant broke; contents were not 
 ./shunt bench --workload examples/larkspur --nodes 5 --rows 20000000 --rate 60000
 ```
 
-| | [`parcels` at `84b1a0e7`](../docs/results/parcels-20M-b213ac10-and-84b1a0e7.txt) | [`larkspur` at `b433d44a`](../docs/results/larkspur-20M-b213ac10-and-b433d44a.txt) | Target | |
+| | [`parcels` at `84b1a0e7`](results/parcels-20M-b213ac10-and-84b1a0e7.txt) | [`larkspur` at `b433d44a`](results/larkspur-20M-b213ac10-and-b433d44a.txt) | Target | |
 |---|--:|--:|--:|---|
 | All changes (12 and 14), s | 22.97, 21.85, 21.74 | 10.94, 10.70, 10.73 | | |
 | Change 05, s | 4.93, 4.89, 4.74 | | | |
@@ -539,3 +539,28 @@ No change was refused, no read failed and no invariant broke; contents were not 
 | Bounds passed | 0 | 0 | 0 | reached |
 
 The estimates that missed are the first builds', which were nearly three times too high. Of the steady cores of `parcels`, epochs take 3.4, the log 1.2 and the JIT 1.0.
+
+## Other figures of `b213ac10` and before
+
+At 20M rows, DuckDB needed [7.7, 7.1 and 6.6 s](results/larkspur-20M-3e0d3305-and-0367c8f7.txt) on 32 threads for `larkspur`'s 14 changes, and Shunt 1.5 times that.
+DuckDB needs at most 0.2 s for eight of Larkspur's changes, and an `apply` takes at least 0.3 s.
+
+| `nexmark`, 2M rows, `--settle 10` ([each run](results/nexmark-2M-3e0d3305-and-29ef7d14.txt)) | `3e0d3305` | `29ef7d14` |
+|---|--:|--:|
+| The 4 changes, s | 11.8, 9.5, 11.7 | 3.9, 2.6, 2.4 |
+| Steady CPU, cores | 13.5-16.0 | 9.3, 8.0, 7.7 |
+
+Only its second pair of runs had a quiet host.
+
+These were run on the same kind of machine at earlier commits of this engine, the first three once each:
+
+| | | Target | |
+|---|--:|--:|---|
+| `parcels`' changes at 100M rows, 8 GB a node | 61.5 s, 0.81 times DuckDB's | 0.5 | **missed** |
+| `larkspur`'s changes at 100M rows | 15.5 s, 1.2 times | 1 | **missed** |
+| `nexmark`'s first build at 10M rows | 53 s; DuckDB was not timed | DuckDB's | |
+| `nexmark`'s worst 10 s during its changes, at 5M rows | 59,139, 59,700, 60,034 changes/s | 57,000 | reached |
+
+That last one writes 1 kB for each change and replica, and has dipped to 48,300 when the disk stalled. The speed with state ten times the memory has not been measured.
+
+Unflushed writes were dropped only on fifteen machines with 300M rows, whose power was cut all at once in mid-migration. They were healthy after 7 s, with every acknowledged row, and the migration read 2% of its rows twice.

@@ -147,7 +147,7 @@ The changes take three times the limit for their work, and four and a half times
 With the [fixed part of the work](write-window.md#work-that-does-not-depend-on-the-rows) learnt apart, do writers start at their rate? And do the three faults of the [earlier run](earlier-benchmarks.md#forty-machines-before-b213ac10) now stay within the 10 s, and 1.5 times the time?
 Losing a zone copies a third of 3 billion rows' replicas among 27 machines, which no smaller cluster would show.
 
-[The run](results/parcels-3B-three-faults.txt) took 58 core-hours. Its machines were slower than those above, by the first build's 215 s, and no run without faults had them. The clients used only nodes that stayed up. The totals and invariants were right.
+[The run](results/parcels-3B-three-faults.txt) took 60 core-hours. Its machines were slower than those above, by the first build's 215 s, and no run without faults had them. The clients used only nodes that stayed up. The totals and invariants were right.
 
 | Fault | During | That change took, s | In the fifth run |
 |---|---|--:|--:|
@@ -174,6 +174,24 @@ So two more runs had 21 machines, the fewest on which the coordinator leads no s
   With two replicas left, each of that node's shards has only one other place to go. The four returns on forty machines may have been the same. Whether to move shards at all then is open.
 
 ## The release
-Does the released code hold its rate on forty machines, with no fault?
+Does the released code hold its rate on forty machines, with no fault? [The first run](../docs/results/parcels-3B-0.6-first.txt) was far slower than the fifth. So [a second](../docs/results/parcels-3B-0.6-second.txt), on other machines, asked whether that was the machines or the code.
+Both were at `b2db6b34`, and took 54 and 53 core-hours.
 
-A second run, of the same build on other machines, asks whether the first one was slow for its machines or for its code.
+| The 12 changes | The fifth run | First | Second |
+|---|--:|--:|--:|
+| **Took, s** | 138 | **322** | **247** |
+| The rate; in the worst 10 s | 93%; 55% | 84%; 3% | 95%; 23% |
+| Time lost to neighbours; machines that lost over 30% | 6%; 0 | 11%; 4 | 11%; 4 |
+| Returns to a checkpoint, for a slow node | 0 | 3 | 1 |
+| Backfills, core-seconds | 5,090 | 7,450 | 7,340 |
+| The limit for that work on 113 cores, s | 45 | 66 | 65 |
+| Half had scanned; 90%; all, s | 51.5; 67.5; 96 | 73.5; 137; 200 | 68; 123; 167 |
+| The load's slowest part, s | 337 | 428 | 419 |
+
+**It was probably the machines, but that is not shown.** The load, whose code did not change, took a quarter longer too. On a quiet machine the two builds take the same time, [15.7 s](results/three-graphs-5eaec788.txt) and [15.4](../docs/results/three-graphs-0.6.txt).
+Only both builds on one set would settle it, and the benchmark needs a new load for each run.
+
+- **The 10 s broke once, with no fault injected.** An epoch of an ordinary size took 5.3 s, as a machine stalled. That node was called slow a second after it, and the replay took 3 s more. By these times that is the 13 s that the benchmark saw.
+- **The slower half now costs more than the faster.** Half the machines had scanned after 70 s, and the rest took 100 to 125 s more, while a quarter to two fifths of all cores were idle. Only two followers can help a shard, and none with its sorts.
+- **Slow nodes come and go.** The first run began eight generations in six minutes, as three machines were called slow and well in turn. Each move lands shards on a cold follower.
+- **Writers still start slowly** on such machines: they reached their rate after about 25 s, against 9 s on the 21.
