@@ -22,7 +22,7 @@
 
   <properties>
     <!-- The release's number, for the jars, the archive and the option that prints it. CHANGELOG.md begins with it. -->
-    <revision>0.6.0</revision>
+    <revision>0.7.0</revision>
     <root>${maven.multiModuleProjectDirectory}</root>
     <maven.compiler.release>25</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>

@@ -27,7 +27,7 @@ public enum Format {
     /** That of the oldest release beside which this one can run. A coordinator raises a lower level before it does anything else. */
     public static final int LOWEST_RUNNING_LEVEL = 5;
 
-    private static final int FEATURE_LEVEL = 6;
+    private static final int FEATURE_LEVEL = 7;
 
     /** That of the first release. */
     private static final int OLDEST_BACKUP = 2;
