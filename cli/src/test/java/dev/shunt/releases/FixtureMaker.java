@@ -65,6 +65,7 @@ final class FixtureMaker {
             case OF_3E0D3305 -> "3e0d3305";
             case OF_B213AC10 -> "b213ac10";
             case OF_F18330BA -> "f18330ba";
+            case OF_2A98FE00 -> "2a98fe00";
         };
     }
 

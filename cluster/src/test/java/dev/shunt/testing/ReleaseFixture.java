@@ -23,7 +23,9 @@ public enum ReleaseFixture {
     /** Its folders open as they are, at feature level 4. */
     OF_B213AC10("b213ac10"),
     /** At feature level 5. */
-    OF_F18330BA("f18330ba");
+    OF_F18330BA("f18330ba"),
+    /** At feature level 6. */
+    OF_2A98FE00("2a98fe00");
 
     public static final int NODES = 3;
     public static final int SHARDS = 4;

@@ -36,7 +36,7 @@ class ReleasedFolderTest {
 
     @ParameterizedTest
     @EnumSource(
-            names = {"OF_165E749", "OF_B213AC10", "OF_F18330BA"},
+            names = {"OF_165E749", "OF_B213AC10", "OF_F18330BA", "OF_2A98FE00"},
             mode = EnumSource.Mode.EXCLUDE)
     void everyTableHasItsRowsAndNoFileChanges(ReleaseFixture fixture) throws IOException {
         var folders = UnpackedFixture.of(fixture, temporary);
@@ -78,7 +78,7 @@ class ReleasedFolderTest {
 
     @ParameterizedTest
     @EnumSource(
-            names = {"OF_165E749", "OF_B213AC10", "OF_F18330BA"},
+            names = {"OF_165E749", "OF_B213AC10", "OF_F18330BA", "OF_2A98FE00"},
             mode = EnumSource.Mode.EXCLUDE)
     void theLogGivesUsersSourcesAndMigrations(ReleaseFixture fixture) throws IOException {
         var folders = UnpackedFixture.of(fixture, temporary);
