@@ -1,5 +1,7 @@
 package dev.shunt.algebra;
 
+import dev.shunt.value.Interval;
+import dev.shunt.value.Type;
 import dev.shunt.value.Zone;
 
 /**
@@ -51,6 +53,23 @@ public record Frame(Unit unit, Bound start, Bound end, String zone) {
     /** The same rows, under the reverse order. */
     Frame mirrored() {
         return new Frame(unit, end.mirrored(), start.mirrored(), zone);
+    }
+
+    /**
+     * Whether a bound may lie earlier for a row than for the one before it, which no operator follows. A month after 30 January at 18:00
+     * is later than a month after the 31st at 08:00, and a day is so in the hour that clocks show twice.
+     *
+     * @param key the type of the first ORDER BY key
+     */
+    public boolean followsUnevenly(Type key) {
+        return followsUnevenly(start, key, zone) || followsUnevenly(end, key, zone);
+    }
+
+    public static boolean followsUnevenly(Bound bound, Type key, String zone) {
+        return bound.side == Side.FOLLOWING
+                && bound.offset instanceof Interval span
+                && (key.kind() == Type.Kind.TIMESTAMP || key.kind() == Type.Kind.TIMESTAMPTZ)
+                && (span.months() != 0 || (span.days() != 0 && !Zone.named(zone).isFixed()));
     }
 
     public boolean isWhole() {

@@ -56,7 +56,7 @@ public record WindowCall(Kind kind, Expression argument, Frame frame, Object par
         return new WindowCall(kind, argument, other, parameter, type);
     }
 
-    /** The call that gives the same under the reverse order, if there is one. */
+    /** The call that sees the same rows under the reverse order, if there is one. Its frame may {@linkplain Frame#followsUnevenly follow unevenly}. */
     public Optional<WindowCall> mirrored() {
         return switch (kind) {
             case SUM, MIN, MAX -> Optional.of(within(frame.mirrored()));

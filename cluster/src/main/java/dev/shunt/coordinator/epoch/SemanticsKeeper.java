@@ -3,6 +3,8 @@ package dev.shunt.coordinator.epoch;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Dataflow;
+import dev.shunt.dataflow.MisplannedStores;
 import dev.shunt.dataflow.Semantics;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -22,14 +24,15 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Sees to it that no store is kept under other {@link Semantics} than built it.
  *
- * <p>A new coordinator first adopts its own: it sets aside whatever those in the ledger may have computed differently, and
- * then records its own in their place. After that, whatever some shard's leader would compute differently stays set aside
+ * <p>A new coordinator first adopts its own: it sets aside whatever those in the ledger may have computed differently, with
+ * the {@link MisplannedStores}, and then records its own in their place. After that, whatever some shard's leader would compute differently stays set aside
  * until the nodes agree.
  */
 public final class SemanticsKeeper {
@@ -101,9 +104,16 @@ public final class SemanticsKeeper {
         Optional<Step.AdoptSemantics> logged = term.ledger().semantics();
         Semantics before = logged.map(Step.AdoptSemantics::semantics).orElse(own);
         boolean ofOtherVersion = before.version() != own.version();
+        Set<StoreId> unsound = storesInForce(MisplannedStores::in);
+        if (!before.equals(own)) {
+            unsound.addAll(disputedWith(before));
+        }
+        if (!isRidOf(unsound, ofOtherVersion, Dispute.WITH_THE_LEDGER)) {
+            return;
+        }
         if (logged.isPresent() && before.equals(own)) {
             adopted = true;
-        } else if (isRidOf(disputedWith(before), ofOtherVersion, Dispute.WITH_THE_LEDGER)) {
+        } else {
             append(new Step.AdoptSemantics(
                     own,
                     ofOtherVersion
@@ -130,9 +140,13 @@ public final class SemanticsKeeper {
     }
 
     private Set<StoreId> disputedWith(Semantics other) {
+        return storesInForce(dataflow -> own.disputedWith(other, dataflow));
+    }
+
+    private Set<StoreId> storesInForce(Function<Dataflow, List<StoreId>> choice) {
         Journal journal = term.state().journal();
-        var stores = new LinkedHashSet<>(own.disputedWith(other, journal.live().dataflow()));
-        stores.addAll(own.disputedWith(other, journal.dataflow()));
+        var stores = new LinkedHashSet<>(choice.apply(journal.live().dataflow()));
+        stores.addAll(choice.apply(journal.dataflow()));
         return stores;
     }
 

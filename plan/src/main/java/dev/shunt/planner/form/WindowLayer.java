@@ -79,12 +79,18 @@ public record WindowLayer(Atom.Ranked window, Optional<WindowLayer> below, List<
         boolean reverses = !isStoredIn(order, calls);
         if (reverses
                 && !(isStoredIn(order.stream().map(Order::reversed).toList(), calls)
-                        && calls.calls().stream()
-                                .allMatch(call -> call.shape().mirrored().isPresent()))) {
+                        && calls.calls().stream().allMatch(call -> canBeMirrored(call.shape(), order)))) {
             return Optional.empty();
         }
         return runsOf(upper.partition().stream().map(this::flat).toList())
                 .map(finer -> new WindowLayer(upper, Optional.of(this), finer, reverses));
+    }
+
+    private static boolean canBeMirrored(WindowCall call, List<Order> order) {
+        return call.mirrored()
+                .filter(mirror ->
+                        !mirror.frame().followsUnevenly(order.getFirst().value().type()))
+                .isPresent();
     }
 
     private boolean isStoredIn(List<Order> order, Atom.Ranked.Window calls) {

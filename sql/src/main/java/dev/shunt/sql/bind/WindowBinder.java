@@ -19,7 +19,6 @@ import dev.shunt.value.Zone;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 
 /** Binds OVER clauses, and the calls of window functions that are no aggregates. */
 final class WindowBinder {
@@ -126,20 +125,18 @@ final class WindowBinder {
         if (Values.compare(offset, zero.value()) < 0 || offset.equals(Double.NaN)) {
             throw new SourceError(term.offset(), SqlState.INVALID_FRAME_OFFSET, "frame offset must not be negative");
         }
+        var bound = new Frame.Bound(written.side(), offset);
         if (offset instanceof Interval span) {
-            // A month after the last days of January is the same day, so a later row's frame could end sooner.
-            boolean uneven = Set.of(Type.TIMESTAMP, Type.TIMESTAMPTZ).contains(ranged.orElseThrow())
-                    && (span.months() != 0 || (span.days() != 0 && !zone.isFixed()));
             if (span.months() < 0
                     || span.days() < 0
                     || span.micros() < 0
-                    || (uneven && written.side() == Frame.Side.FOLLOWING)) {
+                    || Frame.followsUnevenly(bound, ranged.orElseThrow(), zone.name())) {
                 throw SourceError.unsupported(
                         term.offset(),
                         "a frame's offset with a negative part, or FOLLOWING a timestamp by months or by days that vary in length,");
             }
         }
-        return new Frame.Bound(written.side(), offset);
+        return bound;
     }
 
     private static Type offsetType(Type key, Expr term) {
