@@ -263,7 +263,9 @@ public final class DefinitionParser {
     private Optional<String> formerName(boolean ofTable) {
         Matcher comment = RENAMED.matcher(tokens.gap());
         return comment.lookingAt()
-                ? Optional.of(nameInComment(Renaming.Kind.RENAMED, comment.group(1), ofTable))
+                ? Optional.of(nameIn(comment.group(1), ofTable)
+                        .orElseThrow(() ->
+                                SourceError.syntax(tokens.offset(), "\"renamed from\" must be followed by one name")))
                 : Optional.empty();
     }
 
@@ -273,23 +275,22 @@ public final class DefinitionParser {
         for (Matcher comment = COMMENT.matcher(gap); comment.lookingAt(); comment.region(comment.end(), gap.length())) {
             if (comment.group("name") != null) {
                 Renaming.Kind kind = comment.group("split") != null ? Renaming.Kind.SPLIT : Renaming.Kind.MERGED;
+                // Before 0.6 such words were prose. Those that are no name stand for a table that does not exist.
+                String words = comment.group("name");
                 moves.add(new Renaming(
-                        table.text(), Optional.empty(), nameInComment(kind, comment.group("name"), true), kind));
+                        table.text(), Optional.empty(), nameIn(words, true).orElse(words), kind));
             }
         }
         return List.copyOf(moves);
     }
 
-    private String nameInComment(Renaming.Kind kind, String text, boolean ofTable) {
+    private static Optional<String> nameIn(String text, boolean ofTable) {
         try {
             var inner = new Tokens(text);
             Name name = ofTable ? Tokens.joined(inner.qualifiedName()) : inner.name();
-            if (!inner.atEnd()) {
-                throw inner.unexpected();
-            }
-            return name.text();
+            return inner.atEnd() ? Optional.of(name.text()) : Optional.empty();
         } catch (SourceError _) {
-            throw SourceError.syntax(tokens.offset(), "\"%s\" must be followed by one name".formatted(kind.words()));
+            return Optional.empty();
         }
     }
 
