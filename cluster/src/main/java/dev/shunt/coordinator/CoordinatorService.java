@@ -165,6 +165,11 @@ public final class CoordinatorService implements Ledger.Leadership {
         if (!leading.equals(OptionalLong.of(term))) {
             return;
         }
+        if (surroundings.ledger().snapshot().contradictsItsLog()) {
+            LOG.error("This node does not coordinate, as its ledger lacks writes that the log has published."
+                    + " See \"A voter whose ledger differs\" in docs/outages.md");
+            return;
+        }
         var prelude = new LeaderTerm(term, surroundings, () -> {});
         if (FirstRaise.isDue(prelude)) {
             loop.await(

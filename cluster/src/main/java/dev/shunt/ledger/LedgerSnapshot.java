@@ -3,11 +3,13 @@ package dev.shunt.ledger;
 import dev.shunt.codec.Codec;
 import dev.shunt.codec.ContentHash;
 import dev.shunt.log.LogApplier;
+import dev.shunt.protocol.Interim;
 import dev.shunt.topology.ClusterShape;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.PushbackInputStream;
+import java.util.stream.Stream;
 import java.util.zip.CRC32C;
 import net.jpountz.lz4.LZ4BlockInputStream;
 import net.jpountz.lz4.LZ4BlockOutputStream;
@@ -64,5 +66,14 @@ record LedgerSnapshot(Ledger.Saved saved) implements LogApplier.Snapshot {
     @Override
     public long digest() {
         return ContentHash.of(saved);
+    }
+
+    /** A coordinator publishes only what its own ledger has committed. */
+    @Override
+    public boolean contradictsItsLog() {
+        Backlog.Saved backlog = saved.transactions().backlog();
+        long end = backlog.start() + backlog.pieces().size();
+        return Stream.concat(Stream.of(saved.state().published()), saved.interim().map(Interim::publication).stream())
+                .anyMatch(publication -> publication.point().position() > end);
     }
 }

@@ -34,5 +34,10 @@ public interface LogApplier {
 
         /** The same in every process that has applied the same entries, or restored a snapshot of them. */
         long digest();
+
+        /** Whether the state itself shows that it is not what the entries' author made of them. */
+        default boolean contradictsItsLog() {
+            return false;
+        }
     }
 }

@@ -61,6 +61,15 @@ class FailingStepsTest {
     }
 
     @Test
+    void aFrontierBeyondTheLogShowsThatTheLedgerIsWrong() {
+        assertThat(ledger.snapshot().contradictsItsLog()).isFalse();
+        var beyond = new Publication(
+                new EpochId(0, 1), new CommitPoint(7), 0, List.of(), Optional.empty(), List.of(), List.of());
+        apply(new Step.Publish(beyond, 0));
+        assertThat(ledger.snapshot().contradictsItsLog()).isTrue();
+    }
+
+    @Test
     void aLackOfMemoryVoidsNothing() {
         var wrapped = new IllegalStateException(new OutOfMemoryError());
         assertThatThrownBy(() -> new FailedSteps().verdictOn(new Step.Confirm(), wrapped))

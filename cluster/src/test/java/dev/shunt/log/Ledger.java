@@ -22,6 +22,7 @@ final class Ledger implements LogApplier {
     private final AtomicReference<Duration> stall = new AtomicReference<>(Duration.ZERO);
     private volatile int numbersInLastSnapshot;
     private long misread;
+    private volatile boolean knowsItsMistakes;
     private volatile boolean leads;
     private volatile long term;
 
@@ -45,6 +46,12 @@ final class Ledger implements LogApplier {
     /** As a bug would, each time that it applies the entry. */
     synchronized void misread(long number) {
         misread = number;
+    }
+
+    /** The same, and its state then shows that. */
+    void misreadKnowingly(long number) {
+        knowsItsMistakes = true;
+        misread(number);
     }
 
     boolean leads() {
@@ -100,6 +107,11 @@ final class Ledger implements LogApplier {
         @Override
         public long digest() {
             return captured.hashCode();
+        }
+
+        @Override
+        public boolean contradictsItsLog() {
+            return of.knowsItsMistakes && captured.stream().anyMatch(number -> number < 0);
         }
     }
 

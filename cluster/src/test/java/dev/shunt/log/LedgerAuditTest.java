@@ -43,6 +43,28 @@ class LedgerAuditTest {
     }
 
     @Test
+    void aMajorityWhoseLedgersContradictTheLogOutvotesNobody() throws IOException, InterruptedException {
+        try (var rig = new LogRig(folder, 3, 3)) {
+            rig.lead(0, 0, 1, 2);
+            rig.ledger(1).misreadKnowingly(5);
+            rig.ledger(2).misreadKnowingly(5);
+            rig.writeLittle();
+            long term = rig.ledger(0).term();
+
+            compareOften(rig, 0, 1, 2);
+
+            eventually(() -> assertThat(rig.log(0).confirmLead(term)).isCompletedExceptionally());
+            for (int node = 1; node < 3; node++) {
+                Path disk = rig.diskOf(node);
+                eventually(() -> assertThat(Disks.files(disk, "snapshot-.*")).isNotEmpty());
+            }
+            Thread.sleep(Duration.ofSeconds(3));
+            assertThat(rig.diskOf(0).resolve("damaged")).doesNotExist();
+            assertThat(rig.ledger(0).numbers()).contains(5L);
+        }
+    }
+
+    @Test
     void withoutAMajorityTheLeaderServesNothingAndNobodyGivesUpALedger() throws IOException {
         try (var rig = new LogRig(folder, 3, 3)) {
             rig.lead(0, 0, 1, 2);

@@ -6,6 +6,7 @@ import dev.shunt.log.trust.LogPosition;
 import dev.shunt.loop.Urgency;
 import java.util.Optional;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import org.slf4j.Logger;
@@ -29,12 +30,17 @@ final class Digests implements AutoCloseable {
     void take(LogPosition at, LogApplier.Snapshot state) {
         thread.execute(() -> {
             try {
-                latest = Optional.of(new Digest(at, state.digest()));
+                latest = Optional.of(new Digest(at, digestOf(state)));
             } catch (RuntimeException | StackOverflowError e) {
                 // It would fail on every voter, so a check that stopped the process would stop the cluster.
                 LOG.error("Cannot take a digest of the ledger at entry {}: {}", at.index(), e.toString());
             }
         });
+    }
+
+    /** One that is known to be wrong agrees with nobody, so that several such cannot outvote the voter that is right. */
+    private static long digestOf(LogApplier.Snapshot state) {
+        return state.contradictsItsLog() ? ThreadLocalRandom.current().nextLong() : state.digest();
     }
 
     Optional<Digest> latest() {
