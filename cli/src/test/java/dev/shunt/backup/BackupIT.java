@@ -20,6 +20,7 @@ import dev.shunt.client.GraphFolder;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import dev.shunt.testing.Repeater;
+import dev.shunt.topology.Format;
 import java.io.IOException;
 import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
@@ -469,7 +470,7 @@ class BackupIT {
         var newer = new BackupFolder(folder.resolve("newer"));
         newer.claim();
         newer.finish(
-                new Manifest(whole.format() + 1, "", 0, whole.contents(), whole.slots(), List.of()),
+                new Manifest(Format.BACKUP.version() + 1, "", 0, whole.contents(), whole.slots(), List.of()),
                 new MigrationApi.History(List.of()));
         assertThatThrownBy(newer::check).hasMessageContaining("of a newer release");
     }

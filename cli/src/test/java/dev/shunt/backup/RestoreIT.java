@@ -157,7 +157,23 @@ class RestoreIT {
         assertThat(lines.equals(rows.lines().collect(Collectors.toSet()))).isTrue();
     }
 
+    @Test
+    void aCheckFailsForAGraphThatNoRestoreCouldApply() throws IOException {
+        String backup = backUp("CREATE TABLE t (id INT PRIMARY KEY, a nonsense);", "1\t1\n");
+        assertThat(cluster.shunt("restore", backup).exit()).isNotZero();
+
+        LocalCluster.Result checked = cluster.shunt("restore", backup, "--check");
+
+        assertThat(checked.err()).contains("could not be applied", "nonsense");
+        assertThat(checked.exit()).isEqualTo(3);
+    }
+
     private void restore(String graph, String rows) throws IOException {
+        LocalCluster.Result result = cluster.shunt("restore", backUp(graph, rows));
+        assertThat(result.exit()).as(result.out() + result.err()).isZero();
+    }
+
+    private String backUp(String graph, String rows) throws IOException {
         Path path = folder.resolve("backup");
         var backup = new BackupFolder(path);
         backup.claim();
@@ -172,8 +188,7 @@ class RestoreIT {
         backup.finish(
                 new Manifest(format, "1", 0, contents, new Backup.Slots(Map.of()), List.of(piece)),
                 new MigrationApi.History(List.of()));
-        LocalCluster.Result result = cluster.shunt("restore", path.toString());
-        assertThat(result.exit()).as(result.out() + result.err()).isZero();
+        return path.toString();
     }
 
     private List<List<String>> query(String sql) throws SQLException {

@@ -2,6 +2,7 @@ package dev.shunt.backup;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.FileBackup;
+import dev.shunt.admin.MembershipApi;
 import dev.shunt.admin.RestoreTable;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.client.AdminClient;
@@ -126,7 +127,8 @@ public final class BackupRun {
                     begun.parts(),
                     (reader, part) -> reader.haveCopied(part, contents.tables().keySet(), target.get()));
             return new Manifest(
-                    Format.BACKUP.version(),
+                    Format.ofFileBackupAt(cluster.upgrade(new MembershipApi.Upgrade(false, false))
+                            .featureLevel()),
                     id,
                     takenAt,
                     contents,
@@ -139,7 +141,7 @@ public final class BackupRun {
                 .flatMap(List::stream)
                 .sorted(Comparator.comparing(Manifest.Piece::file))
                 .toList();
-        return new Manifest(Format.BACKUP.version(), id, takenAt, contents, slots, pieces);
+        return new Manifest(Format.PORTABLE_BACKUP, id, takenAt, contents, slots, pieces);
     }
 
     private interface Reading<T> {

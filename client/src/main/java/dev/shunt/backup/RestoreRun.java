@@ -13,9 +13,13 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.client.AdminClient;
+import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Planner;
+import dev.shunt.planner.Refusal;
 import dev.shunt.security.UserChange;
 import dev.shunt.security.Users;
 import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.value.SqlException;
 import java.io.IOException;
 import java.sql.Connection;
 import java.sql.SQLException;
@@ -75,6 +79,17 @@ public final class RestoreRun {
         marker = RestoreTable.MARKER.definition(
                 manifest.id(), ", \"run %s\" BOOLEAN, %s".formatted(UUID.randomUUID(), FENCED));
         gate = LoadGate.of(manifest);
+    }
+
+    /** Throws for what is wrong with the backup itself, which a restore would find only on its way. */
+    public static Manifest check(BackupFolder folder) throws IOException {
+        Manifest manifest = folder.check();
+        try {
+            var _ = new Planner().plan(GraphVersion.EMPTY, manifest.contents().graph(), OPTIONS, 1);
+        } catch (SqlException | Refusal unplanned) {
+            throw new Refused("The backup is whole, but its graph could not be applied: " + unplanned.getMessage());
+        }
+        return manifest;
     }
 
     public Manifest restore(int jobsPerNode) throws IOException {

@@ -16,7 +16,7 @@ public enum Format {
     /** The JSON between the command line and a node. */
     COMMANDS(2),
     /** A backup is the way from one disk format to the next, so whoever raises this must go on reading the earlier ones. */
-    BACKUP(4);
+    BACKUP(5);
 
     /** The connection's setting in which a client states its version of {@link #COMMANDS}. */
     public static final String COMMANDS_SETTING = "command_format";
@@ -24,10 +24,13 @@ public enum Format {
     /** That at which every log begins, so the ledger can still replay it. Levels 1 to 3 were of releases whose folders are converted. */
     public static final int FIRST_FEATURE_LEVEL = 4;
 
-    /** That of the oldest release beside which this one can run. A coordinator raises a lower level before it does anything else. */
+    /** That of the oldest release beside which this one can run, 0.5. A coordinator raises a lower level before it does anything else. */
     public static final int LOWEST_RUNNING_LEVEL = 5;
 
     private static final int FEATURE_LEVEL = 7;
+
+    /** What 0.5 and 0.6 read. It serves for text, and for the files of a cluster that may still go back to one of those. */
+    public static final int PORTABLE_BACKUP = 4;
 
     /** That of the first release. */
     private static final int OLDEST_BACKUP = 2;
@@ -41,6 +44,11 @@ public enum Format {
     /** The newest that this release supports. It also runs at all from {@link #LOWEST_RUNNING_LEVEL} on. */
     public static int featureLevel() {
         return FEATURE_LEVEL;
+    }
+
+    /** The format of a backup that copies a cluster's files as they are. */
+    public static int ofFileBackupAt(int featureLevel) {
+        return featureLevel < 7 ? PORTABLE_BACKUP : BACKUP.version;
     }
 
     public int version() {

@@ -29,7 +29,10 @@ public final class RestoreCommand implements Callable<Integer> {
             description = "How many connections write to each node. The default is ${DEFAULT-VALUE}.")
     private int jobs;
 
-    @Option(names = "--check", description = "Only check that the backup is whole. This needs no cluster.")
+    @Option(
+            names = "--check",
+            description =
+                    "Only check that the backup is whole, and that its graph can be planned. This needs no cluster.")
     private boolean check;
 
     @Mixin
@@ -41,8 +44,9 @@ public final class RestoreCommand implements Callable<Integer> {
         var backup = new BackupFolder(
                 folder, saved -> ReleasedBackup.restate(saved.contents(), saved.format(), cluster::say));
         try (AdminClient client = cluster.connect()) {
-            Manifest manifest =
-                    check ? backup.check() : new RestoreRun(client, backup, cluster::say).restore(Math.max(1, jobs));
+            Manifest manifest = check
+                    ? RestoreRun.check(backup)
+                    : new RestoreRun(client, backup, cluster::say).restore(Math.max(1, jobs));
             BackupSummary summary = BackupSummary.of(manifest, start);
             cluster.result(summary, () -> summary.text(check ? "Checked" : "Restored"));
             return Exit.DONE;
