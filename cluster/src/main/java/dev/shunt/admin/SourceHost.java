@@ -69,6 +69,9 @@ public interface SourceHost {
      */
     List<SourceOffset> prepareSwap(List<DeclarationEdit> edits, Catalog live, Catalog next);
 
+    /** Whether that swap would now have a source offset, though it edits no declaration. */
+    boolean mustBeToldOf(Catalog live, Catalog next);
+
     /** Blocks while it asks the origins. */
     SourceApi.SourceChanges check(SourceApi.CheckSources request);
 

@@ -101,6 +101,11 @@ final class NoSources implements SourceHost {
     }
 
     @Override
+    public boolean mustBeToldOf(Catalog live, Catalog next) {
+        return false;
+    }
+
+    @Override
     public List<SourceOffset> prepareSwap(List<DeclarationEdit> edits, Catalog live, Catalog next) {
         return List.of();
     }

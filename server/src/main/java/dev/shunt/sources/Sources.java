@@ -272,6 +272,14 @@ public final class Sources implements SourceHost {
         return List.copyOf(offsets.values());
     }
 
+    @Override
+    public boolean mustBeToldOf(Catalog live, Catalog next) {
+        List<ChangedTable> tables = ChangedTable.between(live, next);
+        return register.names().stream()
+                .flatMap(name -> register.read(name).record().stream())
+                .anyMatch(record -> !after(tables, record).equals(record));
+    }
+
     private static SourceRecord after(List<ChangedTable> tables, SourceRecord before) {
         SourceRecord record = before;
         for (ChangedTable table : tables) {

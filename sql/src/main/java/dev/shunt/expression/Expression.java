@@ -20,6 +20,10 @@ public sealed interface Expression {
     record Parameter(int index, Type type) implements Expression {}
 
     record Call(Function function, List<Expression> arguments, Type type) implements Expression {
+        public Call {
+            UsedFunctions.note(function);
+        }
+
         public Expression argument(int position) {
             return arguments.get(position);
         }

@@ -120,6 +120,10 @@ final class AdmissionRun {
         } catch (Refusal refusal) {
             return CompletableFuture.completedFuture(Admission.refused(Problem.Kind.REFUSED, refusal.getMessage()));
         }
+        Optional<String> tooSoon = new OlderNodes(term).objectionTo(planned, journal.live());
+        if (tooSoon.isPresent()) {
+            return CompletableFuture.completedFuture(Admission.refused(Problem.Kind.REFUSED, tooSoon.get()));
+        }
         if (look == Look.GLANCE
                 && mayBeginUnrehearsed(planned)
                 && blockers.apply(planned).isEmpty()) {

@@ -306,12 +306,15 @@ public final class Migrations {
         List<SourceOffset> sources = term.sources()
                 .prepareSwap(
                         ready.declarationEdits(), term.state().journal().live().catalog(), tablesAfter(ready));
-        return new Step.Swap(
+        var swap = new Step.Swap(
                 ready.migration().id(),
                 term.loop().wallMillis(),
                 merge.text(),
                 Optional.of(sources).filter(all -> !all.isEmpty()),
                 timelines.untilTheSwap(ready.migration().id()));
+        return new OlderNodes(term).wouldMisapply(swap, ready.declarationEdits())
+                ? new Step.RollBack(swap.migration(), OlderNodes.CANNOT_TELL_A_SOURCE, swap.atMillis())
+                : swap;
     }
 
     /** Only those that it changes. The others may have changed since it was planned. */
