@@ -87,6 +87,24 @@ require_python_clients() {
   }
 }
 
+# Builds the releases that this one must run beside, from the checkout's history. ReleasedBuild finds them there.
+require_releases() {
+  local commit home
+  for commit in f18330ba 2a98fe00; do
+    home=$HOME/.cache/shunt/releases/$commit
+    [[ ! -f $home/built ]] || continue
+    git cat-file -e "$commit^{commit}" 2>/dev/null || {
+      echo "The tests of upgrades need the commit $commit. Run: git fetch --unshallow" >&2
+      exit 1
+    }
+    echo "Building the release $commit in $home..." >&2
+    mkdir -p "$home"
+    git archive "$commit" | tar x -C "$home"
+    "$home/shunt" --version >&2
+    touch "$home/built"
+  done
+}
+
 # At a terminal it asks first.
 install_package() {
   command -v apt-get >/dev/null || return 1

@@ -16,6 +16,9 @@ jobs:
     steps:
       - run: apt-get update -qq && apt-get install -qq -y bzip2 ca-certificates git procps
       - uses: actions/checkout@v4
+        with:
+          fetch-depth: 0
+      - run: git config --global --add safe.directory "$PWD"
       - uses: actions/setup-java@v4
         with:
           distribution: temurin

@@ -9,6 +9,7 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.ledger.Entry;
+import dev.shunt.ledger.ReleasedLedger;
 import dev.shunt.ledger.Step;
 import dev.shunt.loop.Futures;
 import dev.shunt.planner.GraphVersion;
@@ -17,19 +18,24 @@ import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Traffic;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Feature;
+import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
+import dev.shunt.testing.ReleasedBuild;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** One seed's run: writes, reads and migrations through a storm, and then a calm. */
 final class RandomRun {
     /** Longer than the coordinator waits before it moves a node's replicas and vote elsewhere. */
     private static final Duration LONG_ABSENCE = ofSeconds(70);
+
+    private static final ScopedValue<ReleasedBuild> BESIDE = ScopedValue.newInstance();
 
     private final World world;
     private final SimulatedCluster cluster;
@@ -53,8 +59,23 @@ final class RandomRun {
         this.holds = holds;
         this.allowRebuild = allowRebuild;
         this.world = world;
-        cluster = new SimulatedCluster(world, setup, loads);
+        cluster = new SimulatedCluster(
+                world, BESIDE.isBound() ? setup.atFeatureLevel(BESIDE.get().featureLevel()) : setup, loads);
+        if (BESIDE.isBound()) {
+            var voter = new ReleasedLedger(BESIDE.get());
+            world.watch(new Observer() {
+                @Override
+                public void committed(Commit commit) {
+                    var _ = voter.apply(commit.term(), commit.bytes());
+                }
+            });
+        }
         world.trace("setup", cluster.setup);
+    }
+
+    /** Any of the runs below, at a release's feature level. Its own ledger must make the same of each entry. */
+    static World beside(ReleasedBuild release, Supplier<World> run) {
+        return ScopedValue.where(BESIDE, release).call(run::get);
     }
 
     static World of(long seed) {

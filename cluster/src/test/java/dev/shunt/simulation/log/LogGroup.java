@@ -228,6 +228,7 @@ public final class LogGroup {
         world.digest(Arrays.hashCode(proposal.bytes));
         var commit = new Observer.Commit(
                 proposal.term,
+                proposal.bytes,
                 proposal.entry,
                 Codec.decode(verdict, Verdict.class),
                 before,

@@ -27,7 +27,15 @@ public interface Observer {
     default void sealed(ShardId shard, StateReader start, StateReader now) {}
 
     /** {@code term} is the one in which the entry was appended. */
-    record Commit(long term, Entry entry, Verdict verdict, ClusterState before, ClusterState after, CommitPoint end) {}
+    @SuppressWarnings("ArrayRecordComponent")
+    record Commit(
+            long term,
+            byte[] bytes,
+            Entry entry,
+            Verdict verdict,
+            ClusterState before,
+            ClusterState after,
+            CommitPoint end) {}
 
     /** Whether the rows that an epoch has sent to a store, or to its backfill, are too much for it. */
     default boolean overwhelms(StoreId store) {
