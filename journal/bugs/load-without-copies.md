@@ -14,7 +14,7 @@ Incarnations in the manifest would have needed a new feature level, and gateways
 
 From feature level 5, each holder reads its copies against their checksums before the gateway asks to commit, and again every few seconds while the commit waits. One that is damaged is made anew.
 
-**What is left.** Damage after the last reading is found only by `FileKeeper`, as is damage after the commit. A holder that reads less than 20 MB/s is not waited for, and its unread copies count. No command gives up a load that `b213ac10` committed without any copy.
+**What is left.** Damage after the last reading is found only by `FileKeeper`, as is damage after the commit. No command gives up a load that `b213ac10` committed without any copy.
 
 **Test.** `LoadCopiesTest`.
 

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -52,23 +53,38 @@ public final class LoadUploader {
     }
 
     /**
-     * Has the holders read their copies, so that {@link #confirm} counts none that is damaged. It never fails, and does not wait for
-     * a disk that hangs.
+     * Has the holders read their copies, so that {@link #confirm} counts none that is damaged. Gives those that have read them. It never
+     * fails, and waits for a slow disk only while some file has too few copies on the others.
      */
-    public CompletableFuture<?> check(List<LoadFile> files, ClusterShape shape, Collection<NodeId> usable) {
+    public CompletableFuture<Set<NodeId>> check(List<LoadFile> files, ClusterShape shape, Collection<NodeId> usable) {
+        Set<NodeId> done = ConcurrentHashMap.newKeySet();
+        var enough = new CompletableFuture<Void>();
         var checks = new ArrayList<CompletableFuture<Void>>();
         for (NodeId node : usable) {
             List<LoadFile> held =
                     files.stream().filter(file -> file.holders().contains(node)).toList();
             if (!held.isEmpty()) {
-                CompletableFuture<Void> check = loadFiles.check(node, held).exceptionally(_ -> null);
+                CompletableFuture<Void> check = loadFiles
+                        .check(node, held)
+                        .thenRun(() -> {
+                            done.add(node);
+                            if (files.stream().allMatch(file -> shape.areEnough(among(done, file)))) {
+                                enough.complete(null);
+                            }
+                        })
+                        .exceptionally(_ -> null);
                 long bytes = held.stream().mapToLong(LoadFile::bytes).sum();
                 loop.schedule(
-                        CHECK_PATIENCE.plusMillis(bytes / CHECKED_BYTES_EACH_MILLISECOND), () -> check.complete(null));
+                        CHECK_PATIENCE.plusMillis(bytes / CHECKED_BYTES_EACH_MILLISECOND),
+                        () -> Futures.forward(enough, check));
                 checks.add(check);
             }
         }
-        return Futures.all(checks);
+        return Futures.all(checks).thenApply(_ -> Set.copyOf(done));
+    }
+
+    private static List<NodeId> among(Set<NodeId> nodes, LoadFile file) {
+        return file.holders().stream().filter(nodes::contains).toList();
     }
 
     /**
@@ -77,10 +93,12 @@ public final class LoadUploader {
      */
     public CompletableFuture<List<LoadFile>> confirm(long load, List<LoadFile> files) {
         var request = new FindRoutes(Optional.of(load), 0);
-        return routes(request).thenCompose(routes -> confirm(files, routes, request));
+        return routes(request).thenCompose(routes -> confirm(files, Set.copyOf(routes.usable()), routes, request));
     }
 
-    CompletableFuture<List<LoadFile>> confirm(List<LoadFile> files, Routes routes, FindRoutes again) {
+    /** A copy on another node than the {@code checked} ones is kept, but does not make a file's copies enough. */
+    CompletableFuture<List<LoadFile>> confirm(
+            List<LoadFile> files, Set<NodeId> checked, Routes routes, FindRoutes again) {
         List<NodeId> nodes = routes.usable();
         return Futures.all(nodes.stream()
                         .map(node -> loadFiles
@@ -94,7 +112,7 @@ public final class LoadUploader {
                         LoadFile found = file.heldBy(nodes.stream()
                                 .filter(node -> stocks.get(nodes.indexOf(node)).contains(file.name()))
                                 .toList());
-                        if (routes.shape().areEnough(found.holders())) {
+                        if (routes.shape().areEnough(among(checked, found))) {
                             confirmed.add(CompletableFuture.completedFuture(found));
                         } else {
                             LoadFile sources =

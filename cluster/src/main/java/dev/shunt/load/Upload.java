@@ -9,11 +9,13 @@ import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadManifest;
 import dev.shunt.protocol.ToCoordinator.FindRoutes;
 import dev.shunt.protocol.ToCoordinator.Routes;
+import dev.shunt.topology.NodeId;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** One load on its way to files, a slice at a time. It is for one thread, and no method blocks. */
@@ -109,18 +111,19 @@ public final class Upload {
         FindRoutes request = request();
         return Futures.all(sent)
                 .thenCompose(slices -> check(slices, request)
-                        .thenCompose(_ -> uploader.routes(request))
-                        .thenCompose(newer -> confirm(slices, newer, request)));
+                        .thenCompose(checked -> uploader.routes(request)
+                                .thenCompose(newer -> confirm(slices, checked, newer, request))));
     }
 
-    private CompletableFuture<?> check(List<List<LoadFile>> slices, FindRoutes request) {
+    private CompletableFuture<Set<NodeId>> check(List<List<LoadFile>> slices, FindRoutes request) {
         return uploader.routes(request)
                 .thenCompose(now ->
                         uploader.check(slices.stream().flatMap(List::stream).toList(), now.shape(), now.usable()));
     }
 
-    private CompletableFuture<LoadManifest> confirm(List<List<LoadFile>> slices, Routes newer, FindRoutes request) {
-        return uploader.confirm(slices.stream().flatMap(List::stream).toList(), newer, request)
+    private CompletableFuture<LoadManifest> confirm(
+            List<List<LoadFile>> slices, Set<NodeId> checked, Routes newer, FindRoutes request) {
+        return uploader.confirm(slices.stream().flatMap(List::stream).toList(), checked, newer, request)
                 .thenApply(confirmed ->
                         new LoadManifest(number(), keys.build(needsHashes(newer)), slices).heldAs(confirmed));
     }

@@ -15,6 +15,7 @@ import dev.shunt.simulation.model.Definition;
 import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.value.SqlException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -60,6 +61,13 @@ class LoadCopiesTest {
 
     @Test
     void aLoadWhoseCopiesAreAllDamagedFails() {
+        assertThat(failureOf(loadAnd(3, LoadCopiesTest::damage))).hasMessageContaining("not committed");
+    }
+
+    @Test
+    void soItDoesIfTheyAreReadSlowly() {
+        cluster.network.chargeFor(request ->
+                request.getClass().getSimpleName().equals("Expected") ? Duration.ofSeconds(3) : Duration.ZERO);
         assertThat(failureOf(loadAnd(3, LoadCopiesTest::damage))).hasMessageContaining("not committed");
     }
 
