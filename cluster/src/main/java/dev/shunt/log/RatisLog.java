@@ -197,7 +197,7 @@ public final class RatisLog implements ReplicatedLog, AutoCloseable {
 
     /**
      * To be called before deleting files that only an earlier checkpoint needs. If a sole voter's log is damaged, it falls back to
-     * its last snapshot, which must not need those. This returns even if no snapshot can be written, as only the deletion may make room.
+     * its last snapshot, which must not need those. It throws if no snapshot can be written, and the files must then stay.
      */
     public void awaitSnapshotOfLastCheckpoint() {
         member.voter().map(RaftVoter::snapshotIfSoleVoter).ifPresent(CompletableFuture::join);

@@ -20,7 +20,6 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class SuspectDiskTest {
@@ -306,9 +305,6 @@ class SuspectDiskTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "The files of the checkpoint before are deleted even if no snapshot can be written",
-            withExceptions = AssertionError.class)
     void norIfItsSnapshotCannotBeWritten() throws IOException {
         try (var rig = new LogRig(folder, 1, 1)) {
             rig.writeLittle();

@@ -7,6 +7,7 @@ import dev.shunt.log.disk.FlushIntent;
 import dev.shunt.log.disk.SnapshotFile;
 import dev.shunt.log.trust.LogPosition;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.nio.file.Files;
@@ -78,7 +79,10 @@ final class Machine extends BaseStateMachine {
     private long replayNanos;
     private long replayEntries;
     private long snapshotTriedAt;
+    /** Of the last snapshot that was begun, and of the last that is on the disk. */
     private long checkpointInSnapshot;
+
+    private volatile long checkpointOnDisk;
     private volatile long restedAtNanos = System.nanoTime();
     private Optional<Applied> lastApplied = Optional.empty();
     private Optional<LogEntryProto> voters;
@@ -228,6 +232,20 @@ final class Machine extends BaseStateMachine {
                 : writing.thenCompose(_ -> snapshotAfterACheckpoint());
     }
 
+    /** The same, but it tries again after a failure, and fails unless the disk then has such a snapshot. */
+    synchronized CompletableFuture<Void> requireSnapshotOfCheckpoint() {
+        long wanted = applier.checkpointNumber();
+        if (checkpointOnDisk < wanted) {
+            var _ = snapshotAgain();
+        }
+        return snapshotAfterACheckpoint().thenRun(() -> {
+            if (checkpointOnDisk < wanted) {
+                throw new UncheckedIOException(
+                        new IOException("The log's snapshot cannot be written. Make room on this node's disk"));
+            }
+        });
+    }
+
     /** Waiting for as much log as the last snapshot was long keeps snapshots from costing more than the log does. */
     private void snapshotIfDue(LogEntryProto applied) {
         bytesSinceSnapshot += applied.getSerializedSize() + ENTRY_OVERHEAD_BYTES;
@@ -261,10 +279,12 @@ final class Machine extends BaseStateMachine {
         replayEntries = 0;
         replayNanos = 0;
         snapshotTriedAt = last.position.index();
-        checkpointInSnapshot = applier.checkpointNumber();
+        long checkpoint = applier.checkpointNumber();
+        checkpointInSnapshot = checkpoint;
         LogApplier.Snapshot state = applier.snapshot();
+        LongConsumer noting = index -> checkpointOnDisk = checkpoint;
         writing = CompletableFuture.runAsync(
-                () -> orDie(() -> write(last.position, last.voters, state, onWritten)), writer);
+                () -> orDie(() -> write(last.position, last.voters, state, noting.andThen(onWritten))), writer);
     }
 
     private void write(LogPosition last, LogEntryProto votersThen, LogApplier.Snapshot state, LongConsumer onWritten) {

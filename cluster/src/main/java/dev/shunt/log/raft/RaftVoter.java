@@ -149,11 +149,13 @@ public final class RaftVoter implements AutoCloseable {
         return Optional.empty();
     }
 
-    /** Completes once a sole voter has tried to write a snapshot that holds the last checkpoint, and for any other at once. */
+    /** Completes once a sole voter has a snapshot that holds the last checkpoint, and for any other at once. */
     public CompletableFuture<Void> snapshotIfSoleVoter() {
-        return voterSet().all().size() == 1 && termLed().isPresent()
-                ? machine.snapshotAfterACheckpoint()
-                : CompletableFuture.completedFuture(null);
+        return leadsAlone() ? machine.requireSnapshotOfCheckpoint() : CompletableFuture.completedFuture(null);
+    }
+
+    private boolean leadsAlone() {
+        return voterSet().all().size() == 1 && termLed().isPresent();
     }
 
     public VoterSet voterSet() {
@@ -391,7 +393,9 @@ public final class RaftVoter implements AutoCloseable {
     public void checkLeadership() throws IOException {
         machine.flushedUpTo(division.getRaftLog().getFlushIndex());
         machine.committedUpTo(division.getRaftLog().getLastCommittedIndex());
-        var _ = snapshotIfSoleVoter();
+        if (leadsAlone()) {
+            var _ = machine.snapshotAfterACheckpoint();
+        }
         machine.shortenReplay();
         if (division.getInfo().getLeaderId() != null) {
             voteRequests.leaderIsKnown();
