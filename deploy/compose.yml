@@ -10,13 +10,13 @@ x-node: &node
   init: true
   depends_on:
     credentials: { condition: service_completed_successfully }
-  # --first-start founds a cluster only if all three volumes are empty. A node that has lost its own catches up.
+  # Only the very first start has FIRST_START=--first-start. With it, three empty volumes found a new cluster.
   entrypoint:
     - bash
     - -c
     - >-
       exec /opt/shunt/shunt node --dir /var/lib/shunt --id $$0 --peers node0:5433,node1:5433,node2:5433
-      --listen node$$0 --credentials /etc/shunt/node$$0 --memory 2g --first-start
+      --listen node$$0 --credentials /etc/shunt/node$$0 --memory 2g ${FIRST_START:-}
 
 services:
   credentials:

@@ -22,6 +22,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class NodeFolderTest {
     private static final Founding FOUNDING = Founding.parse("known a b");
@@ -157,6 +158,29 @@ class NodeFolderTest {
         folder.lock().channel().close();
         var _ = new Scratch(folder.scratch());
         assertThat(survey).exists();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "The flag can stay in the scripts of several nodes, and founds a second cluster if all their disks are missing",
+            withExceptions = AssertionError.class)
+    void oneOfSeveralRefusesASecondFirstStart(@TempDir Path path) throws IOException {
+        ClusterShape shape = Shapes.onHosts("abc");
+        var first = new NodeSettings(
+                path,
+                new NodeId(0),
+                shape,
+                shape.peers(),
+                "127.0.0.1",
+                Optional.empty(),
+                Optional.empty(),
+                true,
+                false,
+                false);
+        NodeFolder folder = used(path, "abc");
+
+        assertThatThrownBy(() -> folder.claim(first)).hasMessageContaining("without --first-start");
     }
 
     @Test
