@@ -52,7 +52,13 @@ public final class GraphComparison {
 
     public static Impact of(GraphVersion live, Plan plan) {
         return new GraphComparison(live, plan.next())
-                .impact(plan.tables().stream().collect(Collectors.toMap(TableChange::name, line -> line)));
+                .impact(plan.tables().stream()
+                        .collect(Collectors.toMap(TableChange::name, line -> line, GraphComparison::ofWhatStays)));
+    }
+
+    /** A renamed table may take the name of a view that is dropped, and a view that of a table. */
+    private static TableChange ofWhatStays(TableChange one, TableChange other) {
+        return one.action() == TableChange.Action.DROP ? other : one;
     }
 
     /** What the plan does not list, the planner has proved to be as it was. */

@@ -58,9 +58,8 @@ public record AccessGains(Catalog live, Catalog next) {
                     : next.relations().keySet().stream()
                             .filter(name -> grant.covers(name) && !next.isIndex(name) && !ClockTables.has(name))
                             .toList();
-            boolean isNew = !live.grants().byName().containsKey(grant.name());
             return Right.in(new Grant(grant.privileges(), covered, List.of(), grant.grantees()))
-                    .filter(right -> (isNew || !live.relations().containsKey(right.target())) && !isLive(right));
+                    .filter(right -> !isLive(right));
         });
     }
 

@@ -135,6 +135,14 @@ class GrantMergeTest {
                 .isFalse();
     }
 
+    @Test
+    void aTableThatTakesAGrantedViewsNameIsAGain() {
+        AccessGains gains = gains(
+                "CREATE TABLE hidden (id INT PRIMARY KEY, pay INT); CREATE VIEW staff AS SELECT id FROM hidden; GRANT SELECT ON staff TO ann;",
+                "CREATE TABLE staff /* renamed from hidden */ (id INT PRIMARY KEY, pay INT); GRANT SELECT ON staff TO ann;");
+        assertThat(gains.inWords()).containsExactly("ann gains SELECT on staff.");
+    }
+
     private static AccessGains gains(String before, String after) {
         var options = new PlanOptions(false, false, false, Optional.empty());
         GraphVersion live = new Planner()
