@@ -89,6 +89,21 @@ class RollingUpgradeIT {
     }
 
     @Test
+    void aSplitIsNotSentToACoordinatorThatWouldLeaveItsValuesBehind() {
+        try (var cluster = LocalCluster.start(ReleasedBuild.V0_5.launcher(), folder, 1)) {
+            applyWith(ReleasedBuild.V0_5, cluster, "CREATE TABLE users (id INT PRIMARY KEY, bio TEXT);");
+            Path split = cluster.graph("""
+                    CREATE TABLE users (id INT PRIMARY KEY);
+                    CREATE TABLE profiles /* split from users */ (id INT PRIMARY KEY, bio TEXT);""");
+
+            var refused = cluster.shunt("apply", split.toString(), "--yes", "--allow-data-loss");
+
+            assertThat(refused.err()).contains("split from", "feature level 6");
+            assertThat(refused.exit()).isEqualTo(3);
+        }
+    }
+
+    @Test
     void aCommentThatWasProseLocksNeitherTheGraphNorItsBackup() {
         String prose = SALES.replace("sales (", "sales /* merged with last year's sales, in 2025 */ (");
         String backup = folder.resolve("backup").toString();

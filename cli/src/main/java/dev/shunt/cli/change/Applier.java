@@ -187,6 +187,10 @@ final class Applier {
     }
 
     private int run(PreparedChange change, Optional<Expectation> expected, AdminClient client, ClusterOptions cluster) {
+        Optional<Problem> tooSoon = OlderCoordinator.objectionTo(change.request(), client);
+        if (tooSoon.isPresent()) {
+            return cluster.fail(tooSoon.get());
+        }
         change.settings().checkSources(change.request(), client);
         String token = UUID.randomUUID().toString();
         Optional<Tracker> tracker = change.tracker().get();
