@@ -1,5 +1,6 @@
 package dev.shunt.ledger;
 
+import java.util.function.Predicate;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Blocker;
 import dev.shunt.database.CommitPoint;
@@ -159,15 +160,16 @@ public final class LoadView {
     }
 
     /**
-     * Whether a queued migration waits for loads alone. No new one may begin then, or its turn might never come. During an
-     * import it waits for that too, which consists of loads.
+     * Whether a queued migration waits for loads alone. No new one may begin then, or its turn might never come. An import and
+     * a source's copy consist of loads, so one that waits for those holds none back.
      */
-    public boolean hasMigrationWaitingForLoads() {
+    public boolean hasMigrationWaitingForLoads(Predicate<QueuedMigration> awaitsACopy) {
         Journal journal = ledger.state().journal();
         return ledger.hasReached(Import.Stage.OVER)
                 && journal.queue().entries().stream()
                         .anyMatch(entry -> entry.claim().waitsForLoad(entry.request(), true)
-                                && journal.blockersOf(entry.id(), entry.claim()).isEmpty());
+                                && journal.blockersOf(entry.id(), entry.claim()).isEmpty()
+                                && !awaitsACopy.test(entry));
     }
 
     public boolean canAdvanceLoad() {

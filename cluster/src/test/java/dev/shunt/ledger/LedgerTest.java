@@ -372,11 +372,12 @@ class LedgerTest {
     void aQueuedRebuildHoldsLargeLoadsBackUnlessTheyAreOfAnImportThatItWaitsFor() {
         beginRebuild();
         apply(TERM, new Step.Requeue(2, "it begins again", 0));
-        assertThat(ledger.loads().hasMigrationWaitingForLoads()).isTrue();
+        assertThat(ledger.loads().hasMigrationWaitingForLoads(_ -> false)).isTrue();
+        assertThat(ledger.loads().hasMigrationWaitingForLoads(_ -> true)).as("it awaits a copy").isFalse();
 
         ledger.expectImportIf(() -> true);
 
-        assertThat(ledger.loads().hasMigrationWaitingForLoads()).isFalse();
+        assertThat(ledger.loads().hasMigrationWaitingForLoads(_ -> false)).isFalse();
     }
 
     @Test

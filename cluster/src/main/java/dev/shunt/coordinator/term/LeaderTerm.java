@@ -138,6 +138,13 @@ public final class LeaderTerm {
                 .toList();
     }
 
+    /** Whether new large loads must let a queued migration have its turn. */
+    public boolean hasMigrationWaitingForLoads() {
+        return ledger().loads()
+                .hasMigrationWaitingForLoads(
+                        entry -> !awaitedCopies.blockersOf(entry.id(), sources()).isEmpty());
+    }
+
     /** For work that blocks. */
     public <T> CompletableFuture<T> inBackground(Supplier<T> work) {
         return CompletableFuture.supplyAsync(work, surroundings.background());

@@ -98,7 +98,7 @@ public final class LoadKeeper {
 
     /** False while another large load is under way, or a migration waits for its turn between two. */
     boolean canReserve(ToCoordinator.Reserve request) {
-        return !(term.ledger().loads().hasLargeLoad() || term.ledger().loads().hasMigrationWaitingForLoads())
+        return !(term.ledger().loads().hasLargeLoad() || term.hasMigrationWaitingForLoads())
                 || term.ledger().loads().reservingLoad().equals(Optional.of(request.load()));
     }
 

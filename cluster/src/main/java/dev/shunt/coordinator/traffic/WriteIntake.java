@@ -449,7 +449,7 @@ public final class WriteIntake {
         WritePart part = waiting.part;
         Optional<LoadManifest> large = newLargeLoadOf(part);
         if (large.isPresent()
-                && (term.ledger().loads().hasMigrationWaitingForLoads()
+                && (term.hasMigrationWaitingForLoads()
                         || term.cutOver().isUnderWay()
                         || lockedKeys.owesATurn()
                         || polling.anyIsAheadOf(
