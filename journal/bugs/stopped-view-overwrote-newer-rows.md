@@ -7,5 +7,6 @@
 **Cause.** Such a write depends on the point at which the view stopped. With a snapshot held, `Transaction` put the snapshot's point in its place. And a large statement that conflicts is run again ahead of other writers, with no check of its reads.
 
 **Fix.** A write depends on the earlier of the two points. A statement that has gone ahead fails with `40001` if it reads from before its place.
+Since 0.7 [no write reads a stopped view](../whole-and-current.md), and this fix is gone.
 
 **Test.** Two new cases of `LostUpdatesTest.rowsFromAStoppedViewOverwriteNoneThatWasWrittenSinceItStopped`, which fail without the fix.

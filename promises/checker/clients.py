@@ -133,7 +133,8 @@ class Clients:
         del cursor.connection.notices[:]
         began = now()
         cursor.execute("FLUSH")
-        return -NEVER if cursor.connection.notices else began
+        # A view that it does not wait for is excused only by a warning of the read itself.
+        return -NEVER if any("does not wait for" not in notice for notice in cursor.connection.notices) else began
 
     def watch(self, node, family, *hows):
         def body(cursor):

@@ -101,11 +101,11 @@ class FirstCopyIT {
                 GRAPH + "CREATE VIEW both_ AS SELECT id FROM users JOIN profiles USING (id);",
                 shop("users", "profiles"));
         requireWarnings("profiles", "both_");
-        requireNoWarnings("users", "twice");
+        requireStaleButWhole("users", "twice");
 
         rig.admin.resetSource("shop");
         requireWarnings("profiles", "both_");
-        requireNoWarnings("users", "twice");
+        requireStaleButWhole("users", "twice");
 
         origin.execute("DELETE FROM profiles");
         rig.admin.resetSource("shop");
@@ -162,6 +162,13 @@ class FirstCopyIT {
     private void requireWarnings(String... names) throws SQLException {
         for (String name : names) {
             assertThat(warningsOf(name)).as(name).singleElement().asString().contains("01U01", name, "source shop");
+        }
+    }
+
+    private void requireStaleButWhole(String... names) throws SQLException {
+        for (String name : names) {
+            // A source that has just been restarted passes for current for a moment.
+            assertThat(warningsOf(name)).as(name).allMatch(warning -> warning.contains("its origin's latest changes"));
         }
     }
 

@@ -10,6 +10,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.change.Budget;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
@@ -53,9 +54,12 @@ final class SourceRig implements AutoCloseable {
 
     /** Changes the graph and its sources in one request, and waits until that is live. */
     void apply(String graph, Map<String, SourceSpec> sources) {
+        apply(graph, sources, Optional.empty());
+    }
+
+    void apply(String graph, Map<String, SourceSpec> sources, Optional<Budget> budget) {
         var plan = new PlanRequest(
-                        List.of(new SourceFile("graph.sql", graph)),
-                        new PlanOptions(false, false, false, Optional.empty()))
+                        List.of(new SourceFile("graph.sql", graph)), new PlanOptions(false, false, false, budget))
                 .declaring(SourceDeclarations.edits(admin, sources));
         ApplyReply reply =
                 admin.apply(ApplyRequest.of(plan, UUID.randomUUID().toString(), System.getProperty("user.name")));

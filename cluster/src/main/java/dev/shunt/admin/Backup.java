@@ -39,6 +39,7 @@ public interface Backup {
      * @param sources each source's declaration and position at the point, in a form that only sources read
      * @param droppedNames as in {@link Users}
      * @param hasAllDroppedNames absent if the cluster may have had drops that it did not record
+     * @param shortfalls why each table that was not whole and current may lack rows or changes of its origin
      */
     record Contents(
             long point,
@@ -49,7 +50,8 @@ public interface Backup {
             Map<String, String> sources,
             List<Users.Account> users,
             @Since(Users.DROPPED_NAMES_LEVEL) Optional<List<String>> droppedNames,
-            @Since(Users.ALL_DROPPED_NAMES_LEVEL) Optional<Boolean> hasAllDroppedNames) {
+            @Since(Users.ALL_DROPPED_NAMES_LEVEL) Optional<Boolean> hasAllDroppedNames,
+            @Since(7) Optional<Map<String, String>> shortfalls) {
         public Contents(
                 long point,
                 long version,
@@ -58,7 +60,17 @@ public interface Backup {
                 boolean hasFailingViews,
                 Map<String, String> sources,
                 List<Users.Account> users) {
-            this(point, version, graph, tables, hasFailingViews, sources, users, Optional.empty(), Optional.empty());
+            this(
+                    point,
+                    version,
+                    graph,
+                    tables,
+                    hasFailingViews,
+                    sources,
+                    users,
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.empty());
         }
 
         /** The names that were dropped, or may have been. */

@@ -1,6 +1,7 @@
 package dev.shunt.admin;
 
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.StaleTable;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -56,6 +57,9 @@ public interface SourceHost {
 
     /** The declared tables of which the log does not say yet that their first copy can be read. Does not block. */
     List<UncopiedTable> uncopiedTables(Catalog live);
+
+    /** The declared tables that may lack changes of their origins, even for a read of all that is committed. Does not block. */
+    List<StaleTable> staleTables(Catalog live);
 
     /** Why a source so declared would halt at one of these tables, which it does not follow yet. Blocks while it asks the origin, if it can. */
     Optional<String> obstacleToCopying(String source, SourceSpec spec, List<Catalog.Writable> tables);

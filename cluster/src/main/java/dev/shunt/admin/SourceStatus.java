@@ -26,7 +26,7 @@ public record SourceStatus(
         List<String> tables,
         List<String> feeds) {
     /** The time within which a write must appear. */
-    private static final double FRESH_SECONDS = 10;
+    public static final double FRESH_SECONDS = 10;
 
     /** Whether it has stopped following its origin, though it is declared. */
     public boolean hasFailed() {

@@ -4,6 +4,7 @@ import dev.shunt.admin.Backup;
 import dev.shunt.admin.SavedSources;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.codec.Codec;
+import dev.shunt.database.Standing;
 import dev.shunt.protocol.ToCoordinator;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.security.Users;
@@ -81,6 +82,10 @@ final class BackupPoints {
                 .tables()
                 .forEach((name, table) -> tables.put(name, table.store().id().number()));
         tables.remove(ClockTables.TICKS);
+        var shortfalls = new TreeMap<String, String>();
+        tables.keySet()
+                .forEach(name ->
+                        Standing.ofSources(name, snapshot).shortfall().ifPresent(why -> shortfalls.put(name, why)));
         boolean hasAllDroppedNames = featureLevel.getAsInt() >= Users.ALL_DROPPED_NAMES_LEVEL;
         Users users = coordinator.ask(ToCoordinator.USERS, null);
         return new Backup.Contents(
@@ -92,7 +97,8 @@ final class BackupPoints {
                 sources,
                 users.accounts(),
                 users.droppedNames(),
-                Optional.of(true).filter(_ -> hasAllDroppedNames));
+                Optional.of(true).filter(_ -> hasAllDroppedNames),
+                Optional.<Map<String, String>>of(shortfalls).filter(_ -> !shortfalls.isEmpty()));
     }
 
     private static List<Backup.Part> parts(Frontier frontier, int partsPerNode) {

@@ -4,7 +4,7 @@ import dev.shunt.algebra.Field;
 import dev.shunt.database.ChangePosition;
 import dev.shunt.database.Changelog;
 import dev.shunt.database.SetAside;
-import dev.shunt.database.UncopiedTable;
+import dev.shunt.database.Standing;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
@@ -142,6 +142,17 @@ final class ClusterChangelog implements Changelog {
     }
 
     @Override
+    public Optional<String> staleness() {
+        return shortfallIf(Standing.Stale.class);
+    }
+
+    private Optional<String> shortfallIf(Class<? extends Standing> kind) {
+        return Optional.of(Standing.ofSources(output.view(), snapshot))
+                .filter(kind::isInstance)
+                .flatMap(Standing::shortfall);
+    }
+
+    @Override
     public Optional<String> obstacle() {
         String view = output.view();
         Catalog.Readable readable = snapshot.catalog().relations().get(view);
@@ -151,7 +162,7 @@ final class ClusterChangelog implements Changelog {
                 .or(() -> snapshot.setAside(view))
                 .map(group -> "it was set aside because " + group.reason())
                 .or(() -> snapshot.freezeOf(view).map(_ -> "it is being rebuilt"))
-                .or(() -> UncopiedTable.readBy(view, snapshot).map(UncopiedTable::reason))
+                .or(() -> shortfallIf(Standing.Partial.class))
                 .or(() -> snapshot.failures().stream()
                         .filter(failure -> readable.checks().contains(failure.check()))
                         .findFirst()

@@ -5,6 +5,7 @@ import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.StaleTable;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
@@ -113,6 +114,11 @@ final class ClusterSnapshot implements Snapshot {
     @Override
     public List<UncopiedTable> uncopiedTables() {
         return frontier.uncopiedTables().orElse(List.of());
+    }
+
+    @Override
+    public List<StaleTable> staleTables() {
+        return frontier.staleTables().orElse(List.of());
     }
 
     @Override

@@ -6,6 +6,7 @@ import dev.shunt.admin.Requests;
 import dev.shunt.algebra.ClockTables;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.ViewDefinition;
+import dev.shunt.database.Standing;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.inspect.Inspection;
 import dev.shunt.inspect.Inspection.Finding;
@@ -20,15 +21,20 @@ import dev.shunt.query.spill.SpillSpace;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.locks.LockSupport;
 import java.util.function.BiFunction;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /** Answers the commands of {@link Inspection} on this node. Each takes a point of its own, so that none is pinned for long. */
 final class Inspector {
 
     private static final int MAX_ATTEMPTS = 3;
     private static final int MAX_EXAMPLES = 10_000;
+    private static final Duration PATIENCE = Duration.ofSeconds(30);
+    private static final Duration POLL = Duration.ofMillis(100);
 
     private final Supplier<ClusterSnapshot> snapshots;
     private final CoordinatorLink coordinator;
@@ -71,7 +77,7 @@ final class Inspector {
     /** One view that cannot be compared must not hide what the others show, so that is a finding too. */
     private Finding persist(Request request, BiFunction<ClusterSnapshot, Request, Finding> comparison) {
         for (int attempt = 1; ; attempt++) {
-            try (ClusterSnapshot snapshot = snapshots.get()) {
+            try (ClusterSnapshot snapshot = afterBriefTrouble(request.name())) {
                 return comparison.apply(snapshot, request);
             } catch (SqlException failure) {
                 if (failure.state() == SqlState.QUERY_CANCELED || failure.state() == SqlState.CLUSTER_UNAVAILABLE) {
@@ -81,6 +87,23 @@ final class Inspector {
                     return new Finding(request.name(), Verdict.UNDECIDED, 0, RowCounts.NONE, failure.getMessage());
                 }
             }
+        }
+    }
+
+    /** Waits for a source that has only just started or lost its origin. Views that are catching up may be many, and are not waited for. */
+    private ClusterSnapshot afterBriefTrouble(String subject) {
+        long deadline = System.nanoTime() + PATIENCE.toNanos();
+        while (true) {
+            ClusterSnapshot snapshot = snapshots.get();
+            boolean waits = Stream.of(subject, Catalog.held(subject))
+                    .filter(snapshot.catalog().relations()::containsKey)
+                    .flatMap(name -> Standing.ofSources(name, snapshot).objection(name).stream())
+                    .anyMatch(Standing.Objection::mayPass);
+            if (!waits || System.nanoTime() - deadline >= 0) {
+                return snapshot;
+            }
+            snapshot.close();
+            LockSupport.parkNanos(POLL.toNanos());
         }
     }
 

@@ -1,6 +1,5 @@
 package dev.shunt.ledger;
 
-import java.util.function.Predicate;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.change.Blocker;
 import dev.shunt.database.CommitPoint;
@@ -18,6 +17,7 @@ import dev.shunt.topology.ClusterShape;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** What a ledger says of its loads, their files and their twins. Each answer is taken between two entries. */
 public final class LoadView {

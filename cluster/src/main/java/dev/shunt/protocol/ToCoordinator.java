@@ -3,6 +3,7 @@ package dev.shunt.protocol;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.StaleTable;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Flow;
@@ -21,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Requests from gateways. A node that is not the coordinator answers with CLUSTER_UNAVAILABLE, or NotTaken. */
 public interface ToCoordinator {
@@ -115,11 +117,13 @@ public interface ToCoordinator {
             Optional<Publication> beforeLoad,
             @Since(5) Optional<Map<String, Long>> unreadyHolds,
             @Since(6) Optional<Set<String>> outdatedViews,
-            @Since(6) Optional<List<UncopiedTable>> uncopiedTables) {
+            @Since(6) Optional<List<UncopiedTable>> uncopiedTables,
+            @Since(7) Optional<List<StaleTable>> staleTables) {
         public Frontier(Publication publication, List<NodeId> leaders) {
             this(
                     publication,
                     leaders,
+                    Optional.empty(),
                     Optional.empty(),
                     Optional.empty(),
                     Optional.empty(),
@@ -130,13 +134,44 @@ public interface ToCoordinator {
         /** For {@link #beforeLoad}, which serves the same holds. */
         public Frontier at(Publication earlier) {
             return new Frontier(
-                    earlier, leaders, Optional.empty(), Optional.empty(), unreadyHolds, outdatedViews, uncopiedTables);
+                    earlier,
+                    leaders,
+                    Optional.empty(),
+                    Optional.empty(),
+                    unreadyHolds,
+                    outdatedViews,
+                    uncopiedTables,
+                    staleTables);
         }
 
         /** For the checks of a migration, which read versions that no client does. */
         public Frontier withNoViewOutdated() {
             return new Frontier(
-                    publication, leaders, interim, beforeLoad, unreadyHolds, Optional.empty(), uncopiedTables);
+                    publication,
+                    leaders,
+                    interim,
+                    beforeLoad,
+                    unreadyHolds,
+                    Optional.empty(),
+                    uncopiedTables,
+                    staleTables);
+        }
+
+        /** With the tables that were stale when it was asked for, and those that are now. */
+        public Frontier withStale(List<StaleTable> then, List<StaleTable> now) {
+            return then.isEmpty() && now.isEmpty()
+                    ? this
+                    : new Frontier(
+                            publication,
+                            leaders,
+                            interim,
+                            beforeLoad,
+                            unreadyHolds,
+                            outdatedViews,
+                            uncopiedTables,
+                            Optional.of(Stream.concat(then.stream(), now.stream())
+                                    .distinct()
+                                    .toList()));
         }
 
         /** The store from which reads take this one's rows: its twin if it has one. */

@@ -373,7 +373,9 @@ class LedgerTest {
         beginRebuild();
         apply(TERM, new Step.Requeue(2, "it begins again", 0));
         assertThat(ledger.loads().hasMigrationWaitingForLoads(_ -> false)).isTrue();
-        assertThat(ledger.loads().hasMigrationWaitingForLoads(_ -> true)).as("it awaits a copy").isFalse();
+        assertThat(ledger.loads().hasMigrationWaitingForLoads(_ -> true))
+                .as("it awaits a copy")
+                .isFalse();
 
         ledger.expectImportIf(() -> true);
 

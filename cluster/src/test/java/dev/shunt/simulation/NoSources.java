@@ -12,6 +12,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.StaleTable;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -88,6 +89,11 @@ final class NoSources implements SourceHost {
     @Override
     public Map<String, String> followedTables(Catalog live) {
         return Map.of();
+    }
+
+    @Override
+    public List<StaleTable> staleTables(Catalog live) {
+        return List.of();
     }
 
     @Override

@@ -23,6 +23,11 @@ public interface Changelog extends AutoCloseable {
     /** Why it stands still, if it does. */
     Optional<String> obstacle();
 
+    /** Why it may lack changes of a source's origin, though it goes on. */
+    default Optional<String> staleness() {
+        return Optional.empty();
+    }
+
     /** About how much of the queries' memory an open cursor holds, on all nodes together. */
     long bytesOfARead();
 

@@ -45,6 +45,10 @@ public record Freeze(CommitPoint point, List<String> views, Map<StoreId, StoreId
         return new Freeze(point, views, images, millis);
     }
 
+    public String describe(String view) {
+        return "view \"%s\" is catching up, and stands at commit point %d".formatted(view, point.position());
+    }
+
     /** Zero once the estimate has been passed. */
     public double secondsLeft(long nowMillis) {
         return Math.max(0, dueAtMillis - nowMillis) / 1000.0;

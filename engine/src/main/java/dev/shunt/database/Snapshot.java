@@ -56,6 +56,11 @@ public interface Snapshot extends AutoCloseable {
         return List.of();
     }
 
+    /** Those of sources that may lack their origins' later changes. A table may be listed more than once. */
+    default List<StaleTable> staleTables() {
+        return List.of();
+    }
+
     /** Present if the view answers at an earlier point, for a rebuild or because it was set aside. */
     default Optional<Freeze> freezeOf(String name) {
         return setAside(name)

@@ -4,6 +4,7 @@ import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.Standing;
 import dev.shunt.inspect.Inspection.Finding;
 import dev.shunt.inspect.Inspection.Request;
 import dev.shunt.inspect.Inspection.RowCounts;
@@ -12,6 +13,8 @@ import dev.shunt.query.QueryRunner;
 import dev.shunt.value.Lists;
 import dev.shunt.value.RowCursor;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Supplier;
 
 /**
  * Compares a view with its definition over the tables and views that it names. If every view passes, then each equals
@@ -20,14 +23,24 @@ import java.util.List;
 public record Verifier(QueryRunner runner, Snapshot snapshot) {
     public Finding verify(ViewDefinition view, Request request) {
         Relation query = Definitions.atTimeOf(snapshot, view.query());
-        return compare(new ViewDefinition(view.name(), view.fields(), query, view.sql()), request);
+        List<String> read = Lists.concatenate(List.of(view.name()), Definitions.inputs(query));
+        Supplier<Finding> comparison =
+                () -> compare(new ViewDefinition(view.name(), view.fields(), query, view.sql()), request);
+        Optional<Standing.Objection> objection = Standing.objectionTo(read, snapshot);
+        if (objection.isEmpty()) {
+            return comparison.get();
+        }
+        // A view that differs from its own tables is wrong, whatever those lack.
+        return Optional.of(comparison)
+                .filter(_ ->
+                        read.stream().allMatch(name -> Standing.ofStores(name, snapshot) instanceof Standing.Current))
+                .map(Supplier::get)
+                .filter(found -> found.verdict() == Verdict.DIFFERENT)
+                .orElseGet(() -> finding(
+                        view, Verdict.UNDECIDED, RowCounts.NONE, objection.get().why()));
     }
 
     private Finding compare(ViewDefinition view, Request request) {
-        List<String> read = Lists.concatenate(List.of(view.name()), Definitions.inputs(view.query()));
-        if (read.stream().anyMatch(name -> snapshot.freezeOf(name).isPresent())) {
-            return finding(view, Verdict.UNDECIDED, RowCounts.NONE, "it is being rebuilt");
-        }
         var stored = new Relation.Scan(view.name(), view.query().types());
         RowCounts rows = new RowComparison(runner, snapshot, view.query(), stored)
                 .run(request, view.fields().stream().map(Field::name).toList());

@@ -3,6 +3,7 @@ package dev.shunt.inspect;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Relation;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.Standing;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
@@ -40,6 +41,15 @@ public record VersionDiff(QueryRunner runner, Snapshot snapshot) {
         Optional<List<Field>> held = snapshot.catalog().fields(Catalog.held(name));
         List<Field> before = live.or(() -> held)
                 .orElseThrow(() -> new SqlException(SqlState.UNDEFINED_TABLE, "neither version has \"" + name + '"'));
+        Optional<Standing.Objection> objection = Standing.objectionTo(List.of(name, Catalog.held(name)), snapshot);
+        if (objection.isPresent()) {
+            return new Finding(
+                    name,
+                    Verdict.UNDECIDED,
+                    snapshot.point().position(),
+                    RowCounts.NONE,
+                    objection.get().why());
+        }
         List<Field> after = held.orElse(before);
         List<Field> shared = before.stream()
                 .flatMap(field -> named(field.name(), after).map(other -> common(field, other)).stream())

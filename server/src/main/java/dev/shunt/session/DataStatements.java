@@ -7,7 +7,7 @@ import dev.shunt.algebra.Relation;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
-import dev.shunt.database.UncopiedTable;
+import dev.shunt.database.Standing;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.loop.BackOff;
@@ -335,21 +335,33 @@ final class DataStatements {
         return new Result.CopyOut(formatter, result.rows());
     }
 
-    /** Waits for a while for views that a heavy write has set aside, and warns of those that are still behind. */
+    /** Waits for a while for views that a heavy write has set aside, and warns of all that still lack writes or rows. */
     void flush() {
         long deadline = System.nanoTime() + Sessions.FLUSH_PATIENCE.toNanos();
-        List<String> behind = transaction.flush(this::visiblyCatchingUp);
-        while (!behind.isEmpty() && System.nanoTime() - deadline < 0) {
+        while (!transaction.flush(snapshot -> endsFlush(snapshot, System.nanoTime() - deadline >= 0))) {
             LockSupport.parkNanos(FLUSH_POLL.toNanos());
-            behind = transaction.flush(this::visiblyCatchingUp);
-        }
-        if (!behind.isEmpty()) {
-            client.warn(SqlState.CATCHING_UP, "these views are still catching up: " + String.join(", ", behind));
         }
     }
 
-    private List<String> visiblyCatchingUp(Snapshot snapshot) {
-        return FrozenViews.catchingUp(snapshot).stream()
+    private boolean endsFlush(Snapshot snapshot, boolean isOverdue) {
+        List<String> behind = visible(ReadWarnings.catchingUp(snapshot), snapshot);
+        if (!behind.isEmpty()) {
+            if (!isOverdue) {
+                return false;
+            }
+            client.warn(SqlState.CATCHING_UP, "these views are still catching up: " + String.join(", ", behind));
+        }
+        List<String> others = visible(ReadWarnings.rebuildingOrUncopied(snapshot), snapshot);
+        if (!others.isEmpty()) {
+            client.warn(
+                    SqlState.CATCHING_UP,
+                    "FLUSH does not wait for what is being rebuilt or copied: " + String.join(", ", others));
+        }
+        return true;
+    }
+
+    private List<String> visible(List<String> names, Snapshot snapshot) {
+        return names.stream()
                 .filter(access.viewerOf(snapshot.catalog())::hasAnyPrivilegeOn)
                 .toList();
     }
@@ -371,10 +383,45 @@ final class DataStatements {
                         .iterator();
     }
 
+    /** What it writes stays, so it waits for a while until all that it reads is whole and current, or fails. */
     private Affected readAndModify(Prepared statement, Arguments arguments) {
-        try (Snapshot snapshot = readable(transaction.snapshotForWrite(), statement, arguments)) {
-            return modify(bindWrite(statement, arguments, snapshot.catalog()), snapshot);
+        long deadline = System.nanoTime() + Sessions.FLUSH_PATIENCE.toNanos();
+        while (true) {
+            try (Snapshot snapshot = readable(transaction.snapshotForWrite(), statement, arguments)) {
+                Execution execution = bindWrite(statement, arguments, snapshot.catalog());
+                Optional<Standing.Objection> objection =
+                        Standing.objectionTo(othersReadBy(execution.statement()), snapshot);
+                if (objection.isEmpty()) {
+                    return modify(execution, snapshot);
+                } else if (objection.get().mayPass() && transaction.holdsSnapshot()) {
+                    throw refusal(SqlState.SERIALIZATION_FAILURE, objection.get(), "Run the transaction again");
+                } else if (!objection.get().mayPass() || System.nanoTime() - deadline >= 0) {
+                    throw refusal(
+                            SqlState.NOT_IN_PREREQUISITE_STATE,
+                            objection.get(),
+                            "See shunt status, and run it again once they are");
+                }
+            }
+            LockSupport.parkNanos(FLUSH_POLL.toNanos());
         }
+    }
+
+    private SqlException refusal(SqlState state, Standing.Objection objection, String remedy) {
+        return new SqlException(
+                state,
+                "cannot write from rows that are not whole and current%s. %s"
+                        .formatted(access.seesInputs() ? ": " + objection.why() : "", remedy));
+    }
+
+    /** Without its own table. A source's can be written only so that the rows which keep it from being copied can be deleted. */
+    private static List<String> othersReadBy(BoundStatement write) {
+        String own = switch (write) {
+            case BoundStatement.Insert insert -> insert.table().name();
+            case BoundStatement.Update update -> update.table().name();
+            case BoundStatement.Delete delete -> delete.table().name();
+            case BoundStatement.Query _ -> throw new IllegalArgumentException("A query writes nothing");
+        };
+        return namesReadBy(write).filter(name -> !name.equals(own)).distinct().toList();
     }
 
     private Execution bindWrite(Prepared statement, Arguments arguments, Catalog catalog) {
@@ -386,12 +433,7 @@ final class DataStatements {
     private Affected modify(Execution execution, Snapshot snapshot) {
         BoundStatement bound = execution.statement();
         NewFunctions.refuse(bound.rows(), snapshot.catalog(), database.featureLevel());
-        return new ReadingWrites(
-                        transaction,
-                        runner,
-                        admit(namesReadBy(bound), snapshot),
-                        FrozenViews.pointOf(namesReadBy(bound), snapshot),
-                        execution.parameters())
+        return new ReadingWrites(transaction, runner, admit(namesReadBy(bound), snapshot), execution.parameters())
                 .run(bound);
     }
 
@@ -494,12 +536,7 @@ final class DataStatements {
         List<String> names = read.distinct()
                 .filter(snapshot.catalog().relations()::containsKey)
                 .toList();
-        FrozenViews.admit(names, snapshot, client);
-        names.forEach(name -> UncopiedTable.readBy(name, snapshot)
-                .ifPresent(table -> client.warn(
-                        SqlState.CATCHING_UP,
-                        "\"%s\" is catching up, and may lack rows".formatted(name)
-                                + (access.seesInputs() ? ": " + table.reason() : ""))));
+        ReadWarnings.give(names, snapshot, client, access.seesInputs());
         if (transaction.hasWrites()) {
             names.stream()
                     .filter(name -> !snapshot.catalog().tables().containsKey(name))

@@ -63,6 +63,7 @@ record SubscribeStatements(
                 new Subscription(database, feeds, view, after.map(Bookmark::parse), access::granteesToReadBy);
         block.portals().add(subscription::close);
         var told = new AtomicReference<Optional<String>>(Optional.empty());
+        var toldStale = new AtomicReference<Optional<String>>(Optional.empty());
         Runnable requireRight = access.watchWhileIdle(view);
         Runnable beforeWaiting = () -> {
             requireRight.run();
@@ -72,6 +73,11 @@ record SubscribeStatements(
                         SqlState.CATCHING_UP,
                         "the changes of \"%s\" are held back".formatted(view)
                                 + (access.seesInputs() ? ", as " + why : "")));
+            }
+            Optional<String> staleness = subscription.staleness();
+            if (!toldStale.getAndSet(staleness).equals(staleness)) {
+                staleness.ifPresent(why -> client.warn(
+                        SqlState.CATCHING_UP, ReadWarnings.stale(view) + (access.seesInputs() ? ": " + why : "")));
             }
             client.flush();
         };

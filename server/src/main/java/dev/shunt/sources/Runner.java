@@ -63,6 +63,8 @@ final class Runner {
     /** The log is told of it only every few seconds. */
     private final Progress progress;
 
+    private final Freshness freshness = new Freshness(System::currentTimeMillis, System::nanoTime);
+
     /** That of the last run. */
     private volatile Optional<ConnectorWatch> connector = Optional.empty();
 
@@ -108,11 +110,7 @@ final class Runner {
     Optional<SourceStatus> status(Catalog catalog, Dataflow dataflow, Duration unpublishedFor) {
         return register.read(name).record().map(record -> {
             ReaderActivity last = activity;
-            boolean outdated = record.revision() != revision
-                    || !last.tables().stream()
-                            .allMatch(table -> catalog.tables().containsValue(table)
-                                    || changes.widenedTables().get().contains(table));
-            ReaderActivity now = record.removed() ? REMOVED : outdated ? STARTING : last;
+            ReaderActivity now = shown(last, record, catalog);
             boolean isIdle =
                     now == last && connector.filter(ConnectorWatch::isIdle).isPresent();
             long lagMillis = progress.lag(System.currentTimeMillis(), unpublishedFor.toMillis());
@@ -128,6 +126,22 @@ final class Runner {
                     record.spec().tables().keySet().stream().sorted().toList(),
                     record.removed() ? List.of() : feeds(record.spec(), catalog, dataflow));
         });
+    }
+
+    Optional<Freshness.Lapse> lapse(SourceRecord record, Catalog catalog) {
+        return freshness.lapse(
+                record,
+                record.revision() != revision,
+                shown(activity, record, catalog).state(),
+                progress.lag(System.currentTimeMillis(), 0));
+    }
+
+    private ReaderActivity shown(ReaderActivity last, SourceRecord record, Catalog catalog) {
+        boolean outdated = record.revision() != revision
+                || !last.tables().stream()
+                        .allMatch(table -> catalog.tables().containsValue(table)
+                                || changes.widenedTables().get().contains(table));
+        return record.removed() ? REMOVED : outdated ? STARTING : last;
     }
 
     boolean couldFill(Catalog.Writable widened) {
@@ -226,6 +240,9 @@ final class Runner {
             } else if (changes.isSwapping().getAsBoolean()) {
                 // Its declaration may have come with tables that cannot be read yet.
                 await(RETRY_AFTER, () -> !changes.isSwapping().getAsBoolean());
+            } else if (FirstCopies.wouldForgetCopies(entry.record().get())) {
+                noteCopies();
+                await(RETRY_AFTER, () -> register.version(name) != entry.version());
             } else {
                 runOnce(entry);
             }
@@ -238,6 +255,7 @@ final class Runner {
         var status = new RunStatus(retried.filter(_ -> record.revision() == revision
                 && record.spec().kafka().flatMap(SourceSpec.Kafka::connector).isPresent()));
         retried = Optional.empty();
+        freshness.runBegins(record.revision() != revision);
         if (record.revision() != revision) {
             show(STARTING);
             revision = record.revision();
@@ -291,9 +309,22 @@ final class Runner {
                         .isEmpty()
                 || !changes.widenedTables().get().equals(widened)
                 || !database.recentCatalog().tables().equals(catalog.tables());
+        if (halt.state() != State.STARTING) {
+            noteCopies();
+        }
         await(pause, hasChanged);
         retried = Optional.ofNullable(halt.getMessage())
                 .filter(_ -> halt.state() == State.STOPPED && !hasChanged.getAsBoolean());
+    }
+
+    private void noteCopies() {
+        try {
+            if (!stopped) {
+                FirstCopies.note(name, register, database);
+            }
+        } catch (SqlException clusterTrouble) {
+            LOG.debug("source {} will note its copies later", name, clusterTrouble);
+        }
     }
 
     private void show(ReaderActivity next) {
@@ -305,6 +336,7 @@ final class Runner {
             streamed = next.tables();
         }
         progress.advance(System.currentTimeMillis(), next.currentAtMillis());
+        freshness.note(next);
     }
 
     private void await(Duration atMost, BooleanSupplier hasChanged) {

@@ -20,6 +20,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.StaleTable;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Dataflow;
@@ -221,6 +222,25 @@ public final class Sources implements SourceHost {
     @Override
     public List<UncopiedTable> uncopiedTables(Catalog live) {
         return FirstCopies.unfinished(register.records(), live);
+    }
+
+    @Override
+    public List<StaleTable> staleTables(Catalog live) {
+        var found = new ArrayList<StaleTable>();
+        register.records()
+                .forEach((source, record) -> Optional.ofNullable(runners.get(source))
+                        .map(runner -> runner.lapse(record, live))
+                        .orElse(Optional.of(Freshness.Lapse.STARTING))
+                        .ifPresent(lapse -> record.spec().tables().keySet().stream()
+                                .filter(live.tables()::containsKey)
+                                .sorted()
+                                .forEach(name -> found.add(new StaleTable(
+                                        live.tables().get(name).store().id(),
+                                        name,
+                                        source,
+                                        lapse.outlook(),
+                                        lapse.trouble())))));
+        return found;
     }
 
     @Override

@@ -54,6 +54,7 @@ final class Feed implements Runnable {
     private volatile Optional<News> news = Optional.empty();
 
     private volatile Optional<String> obstacle = Optional.empty();
+    private volatile Optional<String> staleness = Optional.empty();
     private volatile CountDownLatch nextNews = new CountDownLatch(1);
     private volatile boolean ended;
 
@@ -79,6 +80,10 @@ final class Feed implements Runnable {
 
     Optional<String> obstacle() {
         return obstacle;
+    }
+
+    Optional<String> staleness() {
+        return staleness;
     }
 
     /** Opens once the news are other than now. */
@@ -111,6 +116,7 @@ final class Feed implements Runnable {
     private Optional<News> look() {
         try (Changelog log = database.changelog(view)) {
             obstacle = log.obstacle();
+            staleness = log.staleness();
             if (log.bounds().isEmpty()) {
                 return news.filter(last -> last.fields.equals(log.fields()));
             }

@@ -139,6 +139,11 @@ public final class Subscription implements AutoCloseable {
         return feed.obstacle();
     }
 
+    /** Why the view may lack changes of a source's origin, if it may. */
+    public Optional<String> staleness() {
+        return feed.staleness();
+    }
+
     /** Whether the last row was a mark, and no later one is known. */
     public boolean isCaughtUp() {
         return atMark

@@ -6,6 +6,7 @@ import dev.shunt.database.Database;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.StaleTable;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
@@ -79,6 +80,11 @@ public final class SystemSnapshot implements Snapshot {
     @Override
     public List<UncopiedTable> uncopiedTables() {
         return data.uncopiedTables();
+    }
+
+    @Override
+    public List<StaleTable> staleTables() {
+        return data.staleTables();
     }
 
     @Override

@@ -20,6 +20,8 @@ import dev.shunt.database.ScratchMap;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.SourceOffset;
+import dev.shunt.database.StaleTable;
+import dev.shunt.database.UncopiedTable;
 import dev.shunt.database.UnfinishedLoad;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
@@ -97,6 +99,9 @@ public final class FakeDatabase implements Database {
     private volatile boolean reserved;
     private volatile boolean loadsAreAwaited = true;
     private volatile List<SetAside> setAside = List.of();
+    private volatile Optional<Freeze> rebuild = Optional.empty();
+    private volatile List<UncopiedTable> uncopied = List.of();
+    private volatile List<StaleTable> stale = List.of();
     private Optional<LargeLoad> largeLoad = Optional.empty();
     private Runnable beforeCommit = () -> {};
     private volatile Runnable beforeRows = () -> {};
@@ -169,6 +174,26 @@ public final class FakeDatabase implements Database {
 
     public void setAside(SetAside group) {
         setAside = List.of(group);
+    }
+
+    public void rebuild(Freeze freeze) {
+        rebuild = Optional.of(freeze);
+    }
+
+    public void uncopied(UncopiedTable table) {
+        uncopied = List.of(table);
+    }
+
+    public void stale(StaleTable table) {
+        stale = List.of(table);
+    }
+
+    /** Nothing is set aside, rebuilt, uncopied or stale any more. */
+    public void catchUp() {
+        setAside = List.of();
+        rebuild = Optional.empty();
+        uncopied = List.of();
+        stale = List.of();
     }
 
     public synchronized void beforeLookup(Runnable action) {
@@ -562,6 +587,9 @@ public final class FakeDatabase implements Database {
         private final Catalog version;
         private final Map<Key, Row> rows;
         private final Optional<UnfinishedLoad> load;
+        private final Optional<Freeze> rebuildThen = rebuild;
+        private final List<UncopiedTable> uncopiedThen = uncopied;
+        private final List<StaleTable> staleThen = stale;
 
         Pinned(CommitPoint point, Catalog version, Map<Key, Row> rows, Optional<UnfinishedLoad> load) {
             this.load = load;
@@ -601,7 +629,17 @@ public final class FakeDatabase implements Database {
 
         @Override
         public Optional<Freeze> freeze() {
-            return Optional.empty();
+            return rebuildThen;
+        }
+
+        @Override
+        public List<UncopiedTable> uncopiedTables() {
+            return uncopiedThen;
+        }
+
+        @Override
+        public List<StaleTable> staleTables() {
+            return staleThen;
         }
 
         @Override

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
-import dev.shunt.database.SetAside;
 import dev.shunt.database.Write;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.testing.Postgres;
@@ -15,7 +14,6 @@ import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -127,14 +125,13 @@ class LostUpdatesTest {
         FakeDatabase database = rig.database();
         var stopped = new Freeze(new CommitPoint(database.publishedCommits()), List.of("item_view"), Map.of(), 0);
         execute(second, "INSERT INTO pair VALUES (1, 'newer', 'b')");
-        database.setAside(new SetAside(
-                List.of(database.recentCatalog().tables().get("item").store().id()),
-                SetAside.Cause.HEAVY_WRITE,
-                "of a heavy write",
-                0,
-                Optional.of(stopped)));
+        database.rebuild(stopped);
 
-        assertConflict(copy);
+        assertThatThrownBy(() -> execute(first, copy))
+                .hasMessageContaining("\"item_view\" is catching up")
+                .hasFieldOrPropertyWithValue("SQLState", "55000");
+        execute(first, "ROLLBACK");
+        database.catchUp();
         execute(first, "INSERT INTO pair SELECT id, 'other', 'c' FROM item_view");
         assertThat(Postgres.query(first, "SELECT note FROM pair ORDER BY b"))
                 .containsExactly(List.of("newer"), List.of("other"));

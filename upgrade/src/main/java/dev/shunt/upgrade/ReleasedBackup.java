@@ -31,7 +31,8 @@ public final class ReleasedBackup {
                 current.sources(),
                 current.users(),
                 current.droppedNames(),
-                current.hasAllDroppedNames());
+                current.hasAllDroppedNames(),
+                current.shortfalls());
     }
 
     private static Backup.Contents converted(Backup.Contents saved, Consumer<String> commentary) {

@@ -27,6 +27,10 @@ final class Link implements AutoCloseable {
     /** Longer than any freeze, so that what a node answers on waking is recorded too. */
     private static final int TIMEOUT_SECONDS = 100;
 
+    /** An answer with one of these warnings is judged as if it had none. */
+    private static final Pattern EXCUSES_NOTHING =
+            Pattern.compile("may lack its origin's latest changes|^FLUSH does not wait for");
+
     private static final Pattern NAMED_POINT = Pattern.compile("catching up.* commit point (\\d+)");
     private static final AtomicInteger CONNECTIONS = new AtomicInteger();
 
@@ -106,6 +110,9 @@ final class Link implements AutoCloseable {
     private static OptionalLong namedPoint(SQLWarning first) throws SQLException {
         var points = new HashSet<Long>();
         for (SQLWarning warning = first; warning != null; warning = warning.getNextWarning()) {
+            if (EXCUSES_NOTHING.matcher(warning.getMessage()).find()) {
+                continue;
+            }
             Matcher named = NAMED_POINT.matcher(warning.getMessage());
             if (!"01U01".equals(warning.getSQLState()) || !named.find()) {
                 throw warning;

@@ -10,11 +10,13 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.planner.Plan;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 
@@ -24,6 +26,7 @@ import java.util.TreeSet;
  *
  * <p>A live view has an answer to lose, so it waits for as long as it takes, and the change is refused if the copy cannot be made. A
  * new one goes ahead then, and shows its source's state. So does all of a first graph, as its origins are often set up after it.
+ * A split or a merge keeps the rows that it gets, so it waits as a live view does, and also until the table is current.
  *
  * @param awaited the copies that sources are making
  * @param required what the preparation gives to the sources that a live view waits for
@@ -40,7 +43,8 @@ record SourceCopies(
     static SourceCopies of(PlannedChange planned, PlanRequest request, GraphVersion live, SourceHost sources) {
         var before = new Declarations(sources.declared(), Map.of());
         Declarations after = before.with(planned.declarations());
-        if (after.sources().isEmpty() || live.catalog().relations().isEmpty()) {
+        if ((before.sources().isEmpty() && after.sources().isEmpty())
+                || live.catalog().relations().isEmpty()) {
             return NONE;
         }
         var preparation = new Preparation(planned, request, live, before);
@@ -88,7 +92,7 @@ record SourceCopies(
                 return refusing("%s would read %s before source %s has copied it, as %s.\nThe views were not changed."
                         .formatted(readers.first(), table, source, obstacle.get()));
             } else if (state.isPresent()) {
-                var copy = new Copy(source, table, store, !readers.isEmpty());
+                var copy = new Copy(source, table, store, !readers.isEmpty(), Optional.empty());
                 awaited.add(copy);
                 copy.blockerAt(state.get()).ifPresent(blockers::add);
             } else if (obstacle.isEmpty()) {
@@ -100,6 +104,17 @@ record SourceCopies(
                                 .formatted(table)));
             }
         }
+        for (Copy copy : fillingOtherTables(planned.plan(), before, live.catalog())) {
+            FirstCopy state = copy.state(sources, live.catalog());
+            if (state instanceof FirstCopy.Stopped(String why)) {
+                return refusing(
+                        ("%s would read %s, which may lack rows of source %s: %s. Mend that, or first remove the"
+                                        + " source to use the rows as they are.\nNothing was changed.")
+                                .formatted(copy.fills().orElseThrow(), copy.table(), copy.source(), why));
+            }
+            awaited.add(copy);
+            copy.blockerAt(state).ifPresent(blockers::add);
+        }
         return new SourceCopies(
                 awaited,
                 toPrepare.isEmpty() ? Optional.empty() : Optional.of(preparation.requestFor(toPrepare)),
@@ -109,6 +124,26 @@ record SourceCopies(
                         .toList(),
                 blockers,
                 Optional.empty());
+    }
+
+    /** The followed tables from whose rows the plan fills a table other than their own successor. */
+    private static List<Copy> fillingOtherTables(Plan plan, Declarations declared, Catalog live) {
+        Map<String, Catalog.Writable> filled =
+                new TreeMap<>(plan.next().catalog().tables());
+        filled.keySet().retainAll(plan.work().keySet());
+        var found = new ArrayList<Copy>();
+        filled.forEach((name, table) -> {
+            Set<StoreId> read = Downstream.withOrigins(List.of(table.store().id()), plan.transition());
+            Optional<StoreId> own =
+                    live.counterpartOf(table).map(old -> old.store().id());
+            sourceByTable(declared, live).forEach((followed, source) -> {
+                StoreId store = storeOf(followed, live);
+                if (read.contains(store) && !own.equals(Optional.of(store))) {
+                    found.add(new Copy(source, followed, store, true, Optional.of(name)));
+                }
+            });
+        });
+        return found;
     }
 
     /** A table that cannot be copied would halt all its source, and stay after the change has been refused. Blocks while it asks. */

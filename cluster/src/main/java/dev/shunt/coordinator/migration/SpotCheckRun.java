@@ -2,6 +2,7 @@ package dev.shunt.coordinator.migration;
 
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.Standing;
 import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
@@ -64,8 +65,11 @@ record SpotCheckRun(
     /** They mostly wait for the shards. */
     private static final int VIEWS_AT_ONCE = 4;
 
-    /** @param difference the reason to roll back */
-    record Result(Optional<String> difference, List<String> undecided) {}
+    /**
+     * @param difference the reason to roll back
+     * @param partial those over an unfinished first copy, whose few rows prove nothing
+     */
+    record Result(Optional<String> difference, List<String> undecided, List<String> partial) {}
 
     /** Whether the epoch has all the new state, beside the version that is live in this journal. */
     static boolean canRead(Publication epoch, Journal journal, RunningMigration running) {
@@ -117,7 +121,13 @@ record SpotCheckRun(
                     names.size(),
                     Duration.ofNanos(System.nanoTime() - start).toMillis(),
                     undecided);
-            return new Result(difference, undecided);
+            return new Result(
+                    difference,
+                    undecided,
+                    names.stream()
+                            .filter(view -> snapshot.catalog().relations().containsKey(view)
+                                    && Standing.ofSources(view, snapshot) instanceof Standing.Partial)
+                            .toList());
         }
     }
 

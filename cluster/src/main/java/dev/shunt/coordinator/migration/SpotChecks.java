@@ -25,6 +25,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -60,6 +61,9 @@ public final class SpotChecks {
     /** By migration, for as long as the history has it. */
     private final Map<Long, List<String>> undecided = new HashMap<>();
 
+    /** As that, and no sample decides them. */
+    private final Map<Long, List<String>> partial = new HashMap<>();
+
     public SpotChecks(
             LeaderTerm term,
             Planner planner,
@@ -88,7 +92,10 @@ public final class SpotChecks {
 
     /** Tells whoever watches a migration which views neither its rehearsal nor its check has compared. */
     MigrationReport withUndecided(MigrationReport report) {
-        List<String> views = undecided.getOrDefault(report.id(), List.of());
+        List<String> views = Stream.of(undecided, partial)
+                .flatMap(byMigration -> byMigration.getOrDefault(report.id(), List.of()).stream())
+                .distinct()
+                .toList();
         return views.isEmpty() || (report.phase() != Phase.DONE && report.phase() != Phase.HELD)
                 ? report
                 : report.saying("Neither rehearsed nor compared on real keys: %s. shunt verify compares all rows."
@@ -102,6 +109,7 @@ public final class SpotChecks {
                 .keySet()
                 .removeIf(id -> journal.running(id).isEmpty()
                         && journal.history().find(id).isEmpty());
+        partial.keySet().retainAll(undecided.keySet());
         passed.removeIf(plan -> journal.running(plan.migration()).isEmpty());
         attempts.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
         differences.keySet().removeIf(plan -> journal.running(plan.migration()).isEmpty());
@@ -224,6 +232,7 @@ public final class SpotChecks {
                 result -> {
                     underWay.remove(plan);
                     undecided.put(plan.migration(), result.undecided());
+                    partial.put(plan.migration(), result.partial());
                     if (result.difference().isPresent()) {
                         differences.put(plan, result.difference().get());
                     } else if (result.undecided().isEmpty()

@@ -5,6 +5,7 @@ import dev.shunt.admin.SourceHost;
 import dev.shunt.change.Blocker;
 import dev.shunt.codec.Codec;
 import dev.shunt.codec.Feature;
+import dev.shunt.database.StaleTable;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Entry;
@@ -114,6 +115,13 @@ public final class LeaderTerm {
                 : sources().uncopiedTables(state().journal().live().catalog());
     }
 
+    /** As {@link #uncopiedTables}. */
+    public List<StaleTable> staleTables() {
+        return shape().featureLevel() < 7
+                ? List.of()
+                : sources().staleTables(state().journal().live().catalog());
+    }
+
     public SourceHost sources() {
         return surroundings.sources();
     }
@@ -132,17 +140,19 @@ public final class LeaderTerm {
 
     /** What a queued migration waits for, apart from other migrations. */
     public List<Blocker> dataAwaitedBy(QueuedMigration entry) {
-        return Stream.concat(
-                        ledger().loads().loadInTheWayOf(entry).stream(),
-                        awaitedCopies.blockersOf(entry.id(), sources()).stream())
+        return Stream.concat(ledger().loads().loadInTheWayOf(entry).stream(), copiesAwaitedBy(entry).stream())
                 .toList();
+    }
+
+    private List<Blocker> copiesAwaitedBy(QueuedMigration entry) {
+        return awaitedCopies.blockersOf(
+                entry.id(), sources(), state().journal().live().catalog());
     }
 
     /** Whether new large loads must let a queued migration have its turn. */
     public boolean hasMigrationWaitingForLoads() {
         return ledger().loads()
-                .hasMigrationWaitingForLoads(
-                        entry -> !awaitedCopies.blockersOf(entry.id(), sources()).isEmpty());
+                .hasMigrationWaitingForLoads(entry -> !copiesAwaitedBy(entry).isEmpty());
     }
 
     /** For work that blocks. */

@@ -3,6 +3,7 @@ package dev.shunt.coordinator.traffic;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
+import dev.shunt.database.StaleTable;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.ClusterState;
@@ -36,7 +37,8 @@ public final class ReadPoints {
     private record Question(
             FindFrontier request, Optional<List<StoreId>> keysOf, Duration since, CompletableFuture<Frontier> answer) {}
 
-    private record Confirmed(Question question, CommitPoint atLeast) {}
+    /** @param stale as of just before that point was taken. A source that catches up later does so beyond it */
+    private record Confirmed(Question question, CommitPoint atLeast, List<StaleTable> stale) {}
 
     private final LeaderTerm term;
     private final Generations generations;
@@ -124,6 +126,7 @@ public final class ReadPoints {
                                 .distinct()
                                 .toList())
                 .filter(tables -> !tables.isEmpty());
+        List<StaleTable> stale = term.staleTables();
         Optional<Frontier> whole = Optional.of(state.published())
                 .filter(published -> isOf(published, generation))
                 .map(published -> new Frontier(
@@ -133,13 +136,15 @@ public final class ReadPoints {
                         Optional.empty(),
                         unreadyHolds(published, state),
                         outdated(),
-                        uncopied));
+                        uncopied,
+                        Optional.empty()));
         Optional<Interim> beyond = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));
         Optional<Frontier> latest = beyond.isPresent() ? frontierAt(beyond.get(), state, generation, uncopied) : whole;
         confirmed.removeIf(waiting -> (waiting.question.request.interim() ? latest : whole)
                 .filter(frontier -> frontier.publication().point().covers(waiting.atLeast))
                 .filter(frontier -> frontier.publication().point().covers(generations.servesFrom()))
+                .map(frontier -> frontier.withStale(waiting.stale, stale))
                 .filter(waiting.question.answer::complete)
                 .isPresent());
     }
@@ -162,7 +167,8 @@ public final class ReadPoints {
                         before,
                         unreadyHolds(now, state),
                         outdated(),
-                        uncopied));
+                        uncopied,
+                        Optional.empty()));
     }
 
     private Optional<Set<String>> outdated() {
@@ -208,6 +214,7 @@ public final class ReadPoints {
                         term.log().confirmLead(term.number()),
                         _ -> {
                             confirming = false;
+                            List<StaleTable> stale = term.staleTables();
                             CommitPoint committed = term.ledger().committed();
                             // No read may be older than one that has used an interim epoch.
                             CommitPoint latest = term.ledger().latest().point();
@@ -215,7 +222,8 @@ public final class ReadPoints {
                                     question,
                                     question.request.flush()
                                             ? committed
-                                            : Collections.max(List.of(latest, question.request.atLeast())))));
+                                            : Collections.max(List.of(latest, question.request.atLeast())),
+                                    stale)));
                             if (term.hasEnded()) {
                                 refuse(batch);
                                 return;

@@ -5,6 +5,7 @@ import dev.shunt.algebra.SortKey;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.ShardWork;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.Standing;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Flow;
 import dev.shunt.dataflow.RowFailure;
@@ -65,16 +66,10 @@ public final class ShardRead implements RowCursor {
         if (listed == null) {
             throw new SqlException(SqlState.UNDEFINED_TABLE, "relation \"%s\" does not exist".formatted(name));
         }
-        snapshot.unreadyHoldOf(name).ifPresent(migration -> {
-            throw new SqlException(
-                    SqlState.NOT_IN_PREREQUISITE_STATE,
-                    "\"%s\" cannot be read while migration %d is being built, is catching up or has been freed; see shunt status"
-                            .formatted(name, migration));
-        });
+        if (Standing.ofStores(name, snapshot) instanceof Standing.Unreadable(SqlException error)) {
+            throw error;
+        }
         Optional<Freeze> freeze = snapshot.freezeOf(name);
-        snapshot.setAside(name).filter(_ -> freeze.isEmpty()).ifPresent(group -> {
-            throw group.errorFor(name);
-        });
         Catalog.Readable readable =
                 freeze.map(frozen -> frozen.redirect(name, listed)).orElse(listed);
         // A failure turns into NULLs further down, which can fail in turn. Checks are listed with causes first.
@@ -103,9 +98,7 @@ public final class ShardRead implements RowCursor {
     /** Whether {@link #of} would give the catalog's flows, but for the time: the table or view neither fails nor stands at an earlier point. */
     public static boolean isAsListed(String name, Snapshot snapshot) {
         List<StoreId> checks = snapshot.catalog().relations().get(name).checks();
-        return snapshot.freezeOf(name).isEmpty()
-                && snapshot.unreadyHoldOf(name).isEmpty()
-                && snapshot.setAside(name).isEmpty()
+        return Standing.ofStores(name, snapshot) instanceof Standing.Current
                 && snapshot.failures().stream().noneMatch(failure -> checks.contains(failure.check()));
     }
 

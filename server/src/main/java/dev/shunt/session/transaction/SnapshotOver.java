@@ -4,6 +4,7 @@ import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
 import dev.shunt.database.SetAside;
 import dev.shunt.database.Snapshot;
+import dev.shunt.database.StaleTable;
 import dev.shunt.database.UncopiedTable;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowFailure;
@@ -40,6 +41,11 @@ interface SnapshotOver extends Snapshot {
     @Override
     default List<UncopiedTable> uncopiedTables() {
         return base().uncopiedTables();
+    }
+
+    @Override
+    default List<StaleTable> staleTables() {
+        return base().staleTables();
     }
 
     @Override

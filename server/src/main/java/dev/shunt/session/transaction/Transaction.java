@@ -71,9 +71,6 @@ public final class Transaction {
     /** The one snapshot of a repeatable read once it has been needed, or of a {@link #rerun}, and otherwise null. */
     private Snapshot held;
 
-    /** Whether {@link #held} is that of a {@link #rerun}, whose commit checks no reads. */
-    private boolean goesAhead;
-
     /** What statements have read from {@link #held}, if that lies within a large load. Empty until the first has. */
     private Optional<Set<String>> readDuringLoad = Optional.empty();
 
@@ -411,7 +408,7 @@ public final class Transaction {
     /** Writes a change that is right only if nobody else has written its key since the point. */
     public void writeIfUnchanged(RowChange change, CommitPoint readAt) {
         write(change);
-        if (held == null || !readAt.covers(held.point())) {
+        if (held == null) {
             dependOn(change.table(), change.key(), readAt);
         }
     }
@@ -430,12 +427,6 @@ public final class Transaction {
     }
 
     public void dependOn(StoreId table, byte[] key, CommitPoint readAt) {
-        if (goesAhead && !readAt.covers(held.point())) {
-            // Going ahead keeps out later writes, but not those since a view stopped.
-            throw new SqlException(
-                    SqlState.SERIALIZATION_FAILURE,
-                    "rows from a stopped view could overwrite newer ones; run it again once the view is fresh");
-        }
         buffer.add(new Write.KeyRead(table, key, readAt));
     }
 
@@ -562,7 +553,6 @@ public final class Transaction {
             Load.Rerun rerun = cancellation.interruptibly(() -> load.rerun(memory::charge));
             buffer = new WriteBuffer(database, memory::charge, rerun.load());
             held = rerun.snapshot();
-            goesAhead = true;
         });
     }
 
@@ -585,7 +575,6 @@ public final class Transaction {
     private void releaseSnapshots() {
         List.copyOf(cursors).forEach(OpenCursor::close);
         readDuringLoad = Optional.empty();
-        goesAhead = false;
         if (held != null) {
             Snapshot released = held;
             held = null;

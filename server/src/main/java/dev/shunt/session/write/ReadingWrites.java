@@ -1,7 +1,6 @@
 package dev.shunt.session.write;
 
 import dev.shunt.algebra.Relation;
-import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
@@ -24,17 +23,10 @@ public final class ReadingWrites {
     private final Transaction transaction;
     private final QueryRunner runner;
     private final Snapshot snapshot;
-    private final CommitPoint readAt;
     private final List<Object> parameters;
 
-    /** The statement must have been bound against this snapshot's catalog. {@code readAt} is the earliest point of what it reads. */
-    public ReadingWrites(
-            Transaction transaction,
-            QueryRunner runner,
-            Snapshot snapshot,
-            CommitPoint readAt,
-            List<Object> parameters) {
-        this.readAt = readAt;
+    /** The statement must have been bound against this snapshot's catalog. */
+    public ReadingWrites(Transaction transaction, QueryRunner runner, Snapshot snapshot, List<Object> parameters) {
         this.transaction = transaction;
         this.runner = runner;
         this.snapshot = snapshot;
@@ -57,7 +49,7 @@ public final class ReadingWrites {
 
     private Affected insert(BoundStatement.Insert insert) {
         var affected = new Affected(transaction, "INSERT 0", insert.returning(), parameters);
-        try (var edit = new TableEdit(transaction, snapshot, readAt, insert.table(), affected)) {
+        try (var edit = new TableEdit(transaction, snapshot, insert.table(), affected)) {
             switch (insert.onConflict()) {
                 case OnConflict.Overwrite _ -> forEach(insert.rows(), row -> edit.insertOver(edit.identified(row)));
                 case OnConflict.DoNothing _ ->
@@ -108,7 +100,7 @@ public final class ReadingWrites {
         var affected = new Affected(transaction, "UPDATE", update.returning(), parameters);
         int width = update.table().columns().size();
         boolean inPlace = isInPlace(update);
-        try (var edit = new TableEdit(transaction, snapshot, readAt, update.table(), affected)) {
+        try (var edit = new TableEdit(transaction, snapshot, update.table(), affected)) {
             forEach(update.rows(), both -> {
                 Object[] newRow = edit.identified(Arrays.copyOfRange(both, width, 2 * width));
                 if (inPlace) {
@@ -134,7 +126,7 @@ public final class ReadingWrites {
 
     private Affected delete(BoundStatement.Delete delete) {
         var affected = new Affected(transaction, "DELETE", delete.returning(), parameters);
-        try (var edit = new TableEdit(transaction, snapshot, readAt, delete.table(), affected)) {
+        try (var edit = new TableEdit(transaction, snapshot, delete.table(), affected)) {
             forEach(delete.rows(), edit::delete);
             edit.noteMisses(KeyedWrites.keysNamedBy(delete.rows(), delete.table(), parameters));
         }

@@ -39,13 +39,8 @@ final class TableEdit implements AutoCloseable {
     private boolean keysMoved;
     private long written;
 
-    TableEdit(
-            Transaction transaction,
-            Snapshot snapshot,
-            CommitPoint readAt,
-            TableDefinition definition,
-            Affected affected) {
-        this.readAt = readAt;
+    TableEdit(Transaction transaction, Snapshot snapshot, TableDefinition definition, Affected affected) {
+        this.readAt = snapshot.point();
         this.transaction = transaction;
         this.snapshot = snapshot;
         this.table = snapshot.catalog().tables().get(definition.name());

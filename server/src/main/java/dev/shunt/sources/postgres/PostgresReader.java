@@ -89,6 +89,18 @@ public final class PostgresReader {
                 .isPresent();
     }
 
+    /** Whether its copied tables are all as the server had them at one place of its log, which may lie beyond the stream's. */
+    public static boolean standsAtOnePlace(SourceRecord record) {
+        return record.positionAs(Position.class)
+                .filter(position -> position.tables().values().stream()
+                                .flatMap(copy -> copy.lsn().stream())
+                                .map(lsn -> Math.max(lsn, position.lsn()))
+                                .distinct()
+                                .count()
+                        == 1)
+                .isPresent();
+    }
+
     /**
      * For a table that has been copied under another key. The stream goes on only if that has been unique on the server ever since the
      * position, or two rows could become one. A fill goes by ranges of the old key. Otherwise the table is copied from the server.

@@ -647,7 +647,7 @@ public final class Sink implements AutoCloseable {
                     .filter(_ -> !followed.stream().map(Target::id).allMatch(settled::contains));
         }
         Halt stop = Halt.stopped("rows from an earlier release differ from the origin's, and clients may have written"
-                + " them; copy what you need to a table of your own, and run shunt reset-source to replace them: "
+                + " them; save what you need with COPY TO, and run shunt reset-source to replace them: "
                 + String.join("; ", lost));
         rollBack();
         write(

@@ -139,7 +139,7 @@ public record SourceRecord(
     }
 
     /** Why it must stay stopped, if it must. */
-    Optional<String> loss() {
+    public Optional<String> loss() {
         return losses.flatMap(known -> spec.tables().values().stream()
                 .filter(known::containsKey)
                 .map(known::get)
@@ -205,11 +205,25 @@ public record SourceRecord(
 
     /** For when all that the source has committed to these tables can be read, and equals their origins. */
     SourceRecord withCopied(Collection<Target> tables) {
-        var draft = new RecordDraft(this);
-        draft.copied = Optional.of(tables.stream()
+        return withCopied(tables.stream()
                 .filter(table -> spec.tables().containsKey(table.name()))
                 .collect(Collectors.toMap(Target::id, table -> spec.tables().get(table.name()))));
+    }
+
+    /** The same, given their origins by {@link Target#id}. */
+    public SourceRecord withCopied(Map<Integer, String> origins) {
+        var draft = new RecordDraft(this);
+        draft.copied = Optional.of(origins);
         return draft.finish();
+    }
+
+    /** With the position that it had when it was reset, if it has had none since. */
+    public Optional<SourceRecord> beforeReset() {
+        return positionBeforeReset.filter(_ -> position.isEmpty()).map(last -> {
+            var draft = new RecordDraft(this);
+            draft.position = Optional.of(last);
+            return draft.finish();
+        });
     }
 
     private Optional<Map<Integer, String>> copiedAmong(Predicate<Integer> isKept) {
