@@ -148,6 +148,20 @@ class SourceSplitIT {
     }
 
     @Test
+    void norIfThatTableWasRenamedToo() {
+        String people = PROFILES + "CREATE VIEW people AS SELECT count(*) AS n FROM %s;";
+        requireLive(begin(USERS + people.formatted("users"), shop("users")), "100");
+        String renamed = USERS.replace("TABLE users", "TABLE old_users /* renamed from users */");
+        MigrationReport begun = begin(renamed + people.formatted("profiles"), shop("profiles"));
+        requireLive(begun, "70");
+
+        for (Optional<Long> migration : List.of(Optional.<Long>empty(), Optional.of(begun.id()))) {
+            assertThat(rig.admin.undo(migration).problem())
+                    .hasValueSatisfying(problem -> assertThat(problem.message()).contains("people would read users"));
+        }
+    }
+
+    @Test
     void aViewOfATableThatClientsWriteIsRevertedThoughASourceHasChanged() {
         String notes = BEFORE + "CREATE TABLE notes (id INT PRIMARY KEY);";
         requireLive(begin(notes + "CREATE VIEW noted AS SELECT id FROM notes;", shop("users")), "100");

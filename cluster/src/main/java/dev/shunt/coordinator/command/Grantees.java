@@ -8,7 +8,6 @@ import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Step;
 import dev.shunt.security.GrantedNames;
 import dev.shunt.security.Users;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -23,8 +22,8 @@ final class Grantees {
                         Stream.of(journal.live()),
                         journal.running().stream().map(running -> running.plan().next()))
                 .flatMap(version -> version.catalog().grants().byName().values().stream());
-        Stream<String> queued = GrantedNames.in(
-                journal.queue().entries().stream().flatMap(entry -> sourcesOf(entry, journal).stream()));
+        Stream<String> queued =
+                GrantedNames.in(journal.queue().entries().stream().flatMap(Grantees::textsOf));
         return Stream.concat(planned.flatMap(grant -> grant.grantees().stream()), queued)
                 .collect(Collectors.toSet());
     }
@@ -40,9 +39,12 @@ final class Grantees {
                 : Optional.of(new Step.ChangeUsers(next));
     }
 
-    private static List<SourceFile> sourcesOf(QueuedMigration entry, Journal journal) {
-        return entry.submission().revert()
-                ? journal.revertSources().orElse(List.of())
-                : entry.request().sources();
+    /** A revert has only its edits. */
+    static Stream<SourceFile> textsOf(QueuedMigration entry) {
+        return Stream.concat(
+                entry.request().sources().stream(),
+                entry.request().edits().stream()
+                        .flatMap(edits -> edits.definitions().stream())
+                        .flatMap(edit -> edit.fileAfter().stream()));
     }
 }

@@ -48,18 +48,16 @@ public final class Reversals {
 
     /**
      * A table that was dropped along with a change of sources would come back empty, and stay so, as a revert leaves those as they are.
-     * One that also takes a table away is a rename, or needs leave to lose data.
      */
     private static Undo unlessItOrphansATable(Undo undo, Journal journal) {
         boolean changedASource = undo.migration().flatMap(journal.history()::find).stream()
                 .flatMap(ended -> ended.report().tables().stream())
                 .anyMatch(DeclarationEdit::isLineOfASource);
-        if (!changedASource
-                || firstTableCreatedBy(undo.edits().stream().map(DefinitionEdit::reversed))
-                        .isPresent()) {
+        if (!changedASource) {
             return undo;
         }
-        return firstTableCreatedBy(undo.edits().stream())
+        Set<String> renamed = UnfollowedTables.liveNamesOfRenamed(journal).keySet();
+        return firstTableCreatedBy(undo.edits().stream().filter(edit -> !renamed.contains(edit.name())))
                 .map(table -> Undo.refused(
                         ("Cannot revert that: %s would come back empty, and a revert leaves sources as they are. Nothing was changed."
                                         + " Apply the earlier files with their shunt.toml.")

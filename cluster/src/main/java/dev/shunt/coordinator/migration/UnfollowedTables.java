@@ -3,13 +3,16 @@ package dev.shunt.coordinator.migration;
 import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.MigrationApi.Undo;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.Renaming;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.TableChange;
 import dev.shunt.ledger.Journal;
+import dev.shunt.sql.parse.RenamingComments;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import java.util.ArrayDeque;
 import java.util.Collection;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
@@ -54,15 +57,28 @@ final class UnfollowedTables {
                 .collect(Collectors.toSet());
         var live = new GraphText(journal.live().sources());
         var reverted = new GraphText(live.with(undo.edits()));
+        Map<String, String> liveNames = liveNamesOfRenamed(journal);
         return undo.edits().stream()
                 .flatMap(edit -> {
                     Set<String> names = upstreamOf(edit, reverted);
-                    names.removeAll(upstreamOf(edit.reversed(), live));
-                    names.removeAll(fed);
-                    names.retainAll(journal.live().catalog().tables().keySet());
+                    Set<String> readNow = upstreamOf(edit.reversed(), live);
+                    names.removeIf(name -> !reverted.isTable(name)
+                            || fed.contains(name)
+                            || Optional.of(liveNames.getOrDefault(name, name))
+                                    .filter(now -> live.isTable(now) && readNow.contains(now) && !fed.contains(now))
+                                    .isPresent());
                     return names.stream().map(table -> new Read(edit.name(), table));
                 })
                 .findFirst();
+    }
+
+    /** The live tables, by their former names. */
+    static Map<String, String> liveNamesOfRenamed(Journal journal) {
+        return RenamingComments.in(journal.live().sources()).stream()
+                .filter(comment -> comment.kind() == Renaming.Kind.RENAMED
+                        && comment.column().isEmpty())
+                .filter(comment -> !journal.live().catalog().tables().containsKey(comment.formerName()))
+                .collect(Collectors.toMap(Renaming::formerName, Renaming::table, (first, _) -> first));
     }
 
     /** All that the edit's new text reads, also through other views. */
