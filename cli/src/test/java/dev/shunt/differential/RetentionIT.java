@@ -5,6 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import dev.shunt.admin.ExpiryApi;
+import dev.shunt.backup.BackupFolder;
+import dev.shunt.backup.RestoreRun;
+import dev.shunt.client.AdminClient;
+import dev.shunt.client.ClusterUrl;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
 import java.nio.file.Files;
@@ -12,6 +17,7 @@ import java.nio.file.Path;
 import java.sql.Connection;
 import java.sql.SQLException;
 import java.util.List;
+import java.util.concurrent.CancellationException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -147,6 +153,76 @@ class RetentionIT {
                 awaitValue(shunt, "TABLE all_time", "23");
             }
         }
+    }
+
+    @Test
+    void aRestoreThatIsGivenUpOrRenamedKeepsItsPauseAndItsFrontier(@TempDir Path folder) throws Exception {
+        Path backup = folder.resolve("backup");
+        try (var cluster = LocalCluster.start(Files.createDirectory(folder.resolve("first")), 1);
+                Connection shunt = cluster.connect(0)) {
+            cluster.apply(keeping("1 second"));
+            Postgres.execute(shunt, "INSERT INTO events VALUES (1, now() + INTERVAL '1 s', 0)");
+            awaitValue(shunt, "SELECT count(*) FROM gone", "1");
+            assertThat(cluster.shunt("backup", backup.toString()).exit()).isZero();
+        }
+        try (var restored = LocalCluster.start(Files.createDirectory(folder.resolve("second")), 1);
+                var client = new AdminClient(ClusterUrl.parse(restored.url()));
+                Connection shunt = restored.connect(0)) {
+            var interrupted = new RestoreRun(client, new BackupFolder(backup), line -> {
+                if (line.startsWith("Filling")) {
+                    throw new CancellationException(line);
+                }
+            });
+            assertThatThrownBy(() -> interrupted.restore(1)).hasMessageStartingWith("Filling");
+            restored.apply(keeping("1 second"), "--allow-data-loss", "--overwrite");
+            assertThat(restored.status().expiry().orElseThrow().paused()).isTrue();
+
+            restored.apply(keeping("1 second")
+                    .replace("TABLE events", "TABLE facts /* renamed from events */")
+                    .replace("FROM events GROUP", "FROM facts GROUP"));
+            assertThatThrownBy(
+                            () -> Postgres.execute(shunt, "INSERT INTO facts VALUES (1, now() - INTERVAL '1 hour', 0)"))
+                    .hasMessageContaining("behind the retention");
+        }
+    }
+
+    @Test
+    void aFrontierIsOfOneColumnAndAnOpenDeletionHoldsUpOnlyItsRow(@TempDir Path folder) throws Exception {
+        String graph = """
+                CREATE TABLE tickets (id INT PRIMARY KEY, opened TIMESTAMPTZ NOT NULL, closed TIMESTAMPTZ) WITH (retention = %s);
+                CREATE TABLE gone (k INT PRIMARY KEY, n BIGINT) ON EXPIRY ADD SELECT 1, count(*) FROM tickets GROUP BY 1;
+                CREATE TABLE visits (at TIMESTAMPTZ PRIMARY KEY) WITH (retention = '1 second', retention_column = at);""";
+        String byOpening = graph.formatted("'1 year', retention_column = opened");
+        String byClosing = graph.formatted("'2 seconds', retention_column = closed");
+        try (var cluster = LocalCluster.start(folder, 1);
+                Connection shunt = cluster.connect(0);
+                Connection open = cluster.connect(0)) {
+            cluster.apply(byClosing);
+            Postgres.execute(
+                    shunt, "INSERT INTO tickets SELECT n, now() - INTERVAL '1 day' FROM generate_series(1, 9) n");
+            eventually(() -> assertThat(ticketsIn(cluster).frontier()).isPresent());
+            cluster.apply(byOpening, "--allow-data-loss");
+            Postgres.execute(shunt, "UPDATE tickets SET closed = now() WHERE id > 0");
+
+            Postgres.execute(open, "BEGIN");
+            Postgres.execute(open, "DELETE FROM tickets WHERE id = 1");
+            cluster.apply(byClosing, "--allow-data-loss");
+            Postgres.execute(shunt, "INSERT INTO visits VALUES (now() + INTERVAL '2 s')");
+            awaitValue(shunt, "SELECT string_agg(id::text, ' ') FROM tickets", "1");
+            awaitValue(shunt, "SELECT count(*) FROM visits", "0");
+            eventually(
+                    () -> assertThat(ticketsIn(cluster).obstacle().orElse("")).contains("open transaction"));
+            Postgres.execute(open, "ROLLBACK");
+            awaitValue(shunt, "SELECT n FROM gone", "9");
+
+            assertThat(cluster.shunt("apply", cluster.graph(byOpening).toString(), "--yes", "--allow-data-loss")
+                            .err())
+                    .contains("could not be told by opened");
+        }
+    }
+
+    private static ExpiryApi.TableReport ticketsIn(LocalCluster cluster) {
+        return cluster.status().expiry().orElseThrow().tables().getFirst();
     }
 
     @Test

@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.Optional;
 import org.apache.kafka.clients.producer.Producer;
 import org.apache.kafka.clients.producer.ProducerRecord;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,27 @@ class ExpiringTopicIT {
                 producer.send(record).get();
             }
             rig.awaitRows("SELECT id FROM plain", "2");
+        }
+    }
+
+    @Test
+    void aTableThatGoesLiveAheadOfItsViewsBringsItsTotals(@TempDir Path folder) throws Exception {
+        try (var broker = new KafkaBroker(folder.resolve("kafka"));
+                var rig = new SourceRig(LocalCluster.start(folder, 1));
+                Producer<String, String> producer = broker.producer(Map.of())) {
+            broker.createTopic("clicks", 1);
+            rig.cluster.apply("CREATE TABLE pages (page TEXT PRIMARY KEY);");
+            Instant start = Instant.now();
+            for (int id = 0; id < 2000; id++) {
+                var _ = producer.send(record("clicks", id, start.plusMillis(20L * id - 30_000)));
+            }
+            producer.flush();
+
+            rig.apply(
+                    "CREATE TABLE pages (page TEXT PRIMARY KEY);" + GRAPH.formatted(""),
+                    Map.of("clicks", SourceRig.topic(broker, "clicks", Format.JSON, Optional.of("rejects"))));
+
+            rig.awaitRows("SELECT clicks + (SELECT count(*) FROM rejects) FROM all_time", "2000");
         }
     }
 

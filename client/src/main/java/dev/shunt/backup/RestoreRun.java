@@ -2,6 +2,7 @@ package dev.shunt.backup;
 
 import dev.shunt.admin.Backup;
 import dev.shunt.admin.ExpiryApi;
+import dev.shunt.admin.ExpiryState;
 import dev.shunt.admin.MigrationApi;
 import dev.shunt.admin.Problem;
 import dev.shunt.admin.RestoreFence;
@@ -76,8 +77,12 @@ public final class RestoreRun {
         this.commentary = commentary;
         manifest = folder.check();
         contents = manifest.contents();
+        String frontiers = Optional.ofNullable(contents.sources().get(ExpiryState.NAME))
+                .map(saved -> ", "
+                        + ExpiryState.restoredFrom(saved, contents.tables()).asColumnOfMarker())
+                .orElse("");
         marker = RestoreTable.MARKER.definition(
-                manifest.id(), ", \"run %s\" BOOLEAN, %s".formatted(UUID.randomUUID(), FENCED));
+                manifest.id(), ", \"run %s\" BOOLEAN, %s%s".formatted(UUID.randomUUID(), FENCED, frontiers));
         gate = LoadGate.of(manifest);
     }
 

@@ -19,7 +19,7 @@ public interface ExpiryApi {
     @Since(6)
     record Report(boolean paused, double heldBackSeconds, List<TableReport> tables) {
         /** Less comes of any restart, and only keeps rows a little longer. */
-        private static final double NOTABLE_SECONDS = 60;
+        public static final double NOTABLE_SECONDS = 60;
 
         /** What an operator should do, if anything. */
         public Optional<String> advice() {

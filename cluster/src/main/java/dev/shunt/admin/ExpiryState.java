@@ -1,14 +1,17 @@
 package dev.shunt.admin;
 
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.dataflow.Catalog;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 
 /**
  * How far expiry has come. It is logged as the text of a {@link SourceOffset}, so it moves together with the rows that it deletes, and
  * only one of two coordinators that go on from the same state succeeds.
  *
- * @param confirmedAt when the clocks were last taken at their word, in milliseconds: as the first retention began, or by an operator
+ * @param confirmedAt when the clocks were last taken at their word, in milliseconds: as a node started, or by an operator
  * @param time in milliseconds. It is ahead of {@code confirmedAt} by no more than has really passed
  * @param paused after a restore, until an operator confirms the time
  */
@@ -18,6 +21,8 @@ public record ExpiryState(long confirmedAt, long time, boolean paused, List<Fron
 
     /** In a restored frontier, as the stores of the backup's cluster had other numbers. */
     private static final int NO_STORE = -1;
+
+    private static final String MARKER_COLUMN = "expiry";
 
     /**
      * No row before the position can be written to the table, and only such rows are deleted.
@@ -32,19 +37,46 @@ public record ExpiryState(long confirmedAt, long time, boolean paused, List<Fron
         return text.isEmpty() ? Optional.empty() : Optional.of(Json.read(text, ExpiryState.class));
     }
 
-    /** What a cluster begins with that is restored from a backup with this text. */
-    public static ExpiryState restoredFrom(String text) {
+    /**
+     * What a cluster begins with that is restored from a backup with this text. Its frontiers are known only by their tables' names.
+     *
+     * @param formerStores of the backup's tables, by name
+     */
+    public static ExpiryState restoredFrom(String text, Map<String, Integer> formerStores) {
         ExpiryState saved = parse(text).orElseGet(() -> new ExpiryState(0, 0, true, List.of()));
         return new ExpiryState(
                 saved.confirmedAt,
                 saved.time,
                 true,
-                saved.frontiers.stream()
-                        .map(old -> new Frontier(old.table, NO_STORE, old.position, old.expired))
-                        .toList());
+                new TreeMap<>(formerStores)
+                        .entrySet().stream()
+                                .flatMap(table -> saved.frontierOf(table.getKey(), table.getValue()).stream()
+                                        .map(old -> new Frontier(table.getKey(), NO_STORE, old.position, old.expired)))
+                                .toList());
     }
 
-    /** A table keeps its frontier under a new name, and also in a new store. */
+    /**
+     * A column for the {@link RestoreTable#MARKER}, which keeps a {@linkplain #restoredFrom restored state} for whoever gives the restore
+     * up. It cannot be logged before the rows are loaded, as some of those may lie behind its frontiers.
+     */
+    public String asColumnOfMarker() {
+        return "%s TEXT DEFAULT '%s'".formatted(MARKER_COLUMN, Json.write(this).replace("'", "''"));
+    }
+
+    /** One that an earlier release made has no frontiers. */
+    public static ExpiryState keptIn(TableDefinition marker) {
+        return marker.columns().stream()
+                .filter(column -> column.name().equals(MARKER_COLUMN))
+                .findFirst()
+                .flatMap(column -> parse((String) column.defaultValue().value()))
+                .orElseGet(() -> restoredFrom("", Map.of()));
+    }
+
+    public ExpiryState with(List<Frontier> others) {
+        return new ExpiryState(confirmedAt, time, paused, others);
+    }
+
+    /** The name serves for a backup's frontier, and for one that release 0.6 has left in a table's former store. */
     public Optional<Frontier> frontierOf(String table, int store) {
         return frontiers.stream()
                 .filter(frontier -> frontier.store == store)
@@ -60,14 +92,9 @@ public record ExpiryState(long confirmedAt, long time, boolean paused, List<Fron
 
     public ExpiryState afterExpiring(long rows, Catalog.Writable table) {
         Frontier own = frontierOf(table).orElseThrow();
-        return new ExpiryState(
-                confirmedAt,
-                time,
-                paused,
-                frontiers.stream()
-                        .map(each -> each.equals(own)
-                                ? new Frontier(own.table, own.store, own.position, own.expired + rows)
-                                : each)
-                        .toList());
+        return with(frontiers.stream()
+                .map(each ->
+                        each.equals(own) ? new Frontier(own.table, own.store, own.position, own.expired + rows) : each)
+                .toList());
     }
 }

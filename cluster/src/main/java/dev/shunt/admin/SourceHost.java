@@ -20,7 +20,7 @@ public interface SourceHost {
     void review();
 
     /** Logs this time each second, for as long as some view uses it, and expires rows by it. Does not block. */
-    void keepTime(Supplier<Optional<ClusterTime>> time);
+    void keepTime(Supplier<Optional<ClusterTime>> time, HeldRows.Finder held);
 
     /** The time in views, or what it is about to be, if some view uses it. Does not block. */
     Optional<Instant> latestTick();
@@ -30,6 +30,12 @@ public interface SourceHost {
 
     /** As {@link ExpiryApi#CONFIRM}. Blocks until the log has the change. */
     ExpiryApi.Report confirmExpiry();
+
+    /** Why expiry would go wrong if these sources and tables went live, in words that complete "as ...". Does not block. */
+    Optional<String> obstacleToExpiry(Map<String, SourceSpec> sources, Catalog live, Catalog next);
+
+    /** The source offset by which a swap takes the frontiers of expiry along to these tables, if it must. Does not block. */
+    Optional<SourceOffset> carryFrontiersTo(Catalog next);
 
     /** Does not block, or wait for them to end: whoever runs them next fences them. */
     void stop();

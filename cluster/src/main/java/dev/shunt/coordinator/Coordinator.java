@@ -303,7 +303,7 @@ final class Coordinator {
             turns.review();
             pending.review();
             if (imports.hasReached(Import.Stage.OVER)) {
-                term.sources().keepTime(term.clock()::time);
+                term.sources().keepTime(term.clock()::time, locks::heldAmong);
                 term.sources().review();
                 term.sinks().review();
             }

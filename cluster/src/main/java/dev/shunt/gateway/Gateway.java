@@ -281,6 +281,13 @@ public final class Gateway implements Database, Worker.Readers {
     }
 
     @Override
+    public Outcome commitUnlessLocked(Write write) {
+        return writes.send(write, () -> {
+            throw new SqlException(SqlState.LOCK_NOT_AVAILABLE, "an open transaction has deleted one of its rows");
+        });
+    }
+
+    @Override
     public Load beginLoad(LongConsumer memory) {
         return loads.begin(memory);
     }

@@ -55,13 +55,25 @@ final class WriteSender {
         this.coordinator = coordinator;
     }
 
+    /** It waits for locks as a statement does: until it may go, or is cancelled. */
     Outcome send(Write write) {
+        return send(write, Supervision::check);
+    }
+
+    /** @param whileLocked is run about once a second while the write waits for a lock, and may throw to give it up */
+    Outcome send(Write write, Runnable whileLocked) {
         var reads = new KeysRead.Builder();
         write.reads().forEach(reads::add);
         var deletions = new Deletions.Builder();
         write.changes().forEach(deletions::add);
         return send(
-                write, reads.build(), deletions.build(write.counts()), OldestRows.in(write), Optional.empty(), false);
+                write,
+                reads.build(),
+                deletions.build(write.counts()),
+                OldestRows.in(write),
+                Optional.empty(),
+                false,
+                whileLocked);
     }
 
     /** A name for a transaction's locks, which no commit has. */
@@ -80,7 +92,18 @@ final class WriteSender {
             OldestRows oldest,
             Optional<LoadManifest> load,
             boolean reserved) {
-        Outcome outcome = decide(write, reads, deletions, oldest, load);
+        return send(write, reads, deletions, oldest, load, reserved, Supervision::check);
+    }
+
+    private Outcome send(
+            Write write,
+            KeysRead reads,
+            Deletions deletions,
+            OldestRows oldest,
+            Optional<LoadManifest> load,
+            boolean reserved,
+            Runnable whileLocked) {
+        Outcome outcome = decide(write, reads, deletions, oldest, load, whileLocked);
         if (outcome instanceof Outcome.Late late) {
             throw refusalOf(late, write);
         }
@@ -104,7 +127,12 @@ final class WriteSender {
     }
 
     private Outcome decide(
-            Write write, KeysRead reads, Deletions deletions, OldestRows oldest, Optional<LoadManifest> load) {
+            Write write,
+            KeysRead reads,
+            Deletions deletions,
+            OldestRows oldest,
+            Optional<LoadManifest> load,
+            Runnable whileLocked) {
         if (!oldest.fits(write.tables())) {
             return new Outcome.StaleCatalog();
         }
@@ -114,7 +142,8 @@ final class WriteSender {
         return deliver(
                 write,
                 new WritePart.Conditions(
-                        tables, reads, write.sourceOffset(), load, deletions, oldest.of(write.tables())));
+                        tables, reads, write.sourceOffset(), load, deletions, oldest.of(write.tables())),
+                whileLocked);
     }
 
     /** Costly rows make a load large though it has few, and it may then take over ten seconds to show. */
@@ -151,11 +180,11 @@ final class WriteSender {
         }
     }
 
-    private Outcome deliver(Write write, WritePart.Conditions conditions) {
+    private Outcome deliver(Write write, WritePart.Conditions conditions, Runnable whileLocked) {
         List<ChangeBlock> blocks = cut(write.changes());
         long sequence = begin();
         try {
-            return new Delivery(new WritePart.Id(gateway, sequence), blocks, conditions).run();
+            return new Delivery(new WritePart.Id(gateway, sequence), blocks, conditions).run(whileLocked);
         } finally {
             end(sequence);
         }
@@ -208,7 +237,7 @@ final class WriteSender {
                     blocks.stream().mapToLong(block -> block.bytes().length).sum();
         }
 
-        Outcome run() {
+        Outcome run(Runnable whileLocked) {
             long start = System.nanoTime();
             long lastInTouch = start;
             while (true) {
@@ -220,8 +249,7 @@ final class WriteSender {
                 long now = System.nanoTime();
                 lastInTouch = reason == Reason.BEHIND || reason == Reason.LOCKED ? now : lastInTouch;
                 if (reason == Reason.LOCKED && !mayHaveCommitted) {
-                    // It waits as a statement does: until it may go, or is cancelled.
-                    Supervision.check();
+                    whileLocked.run();
                     start = now;
                 }
                 if (reason == Reason.DISK_FULL
@@ -255,6 +283,7 @@ final class WriteSender {
                     if (!mayHaveCommitted
                             && Futures.cause(failure) instanceof SqlException refusal
                             && (refusal.state() == SqlState.FEATURE_NOT_SUPPORTED
+                                    || refusal.state() == SqlState.LIMIT_EXCEEDED
                                     || refusal.state() == SqlState.INTERNAL_ERROR)) {
                         throw refusal;
                     }

@@ -6,6 +6,7 @@ import dev.shunt.admin.ColumnFill;
 import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.ExpiryApi;
 import dev.shunt.admin.FirstCopy;
+import dev.shunt.admin.HeldRows;
 import dev.shunt.admin.SourceApi;
 import dev.shunt.admin.SourceHost;
 import dev.shunt.admin.SourceSpec;
@@ -31,7 +32,17 @@ final class NoSources implements SourceHost {
     public void review() {}
 
     @Override
-    public void keepTime(Supplier<Optional<ClusterTime>> time) {}
+    public void keepTime(Supplier<Optional<ClusterTime>> time, HeldRows.Finder held) {}
+
+    @Override
+    public Optional<String> obstacleToExpiry(Map<String, SourceSpec> sources, Catalog live, Catalog next) {
+        return Optional.empty();
+    }
+
+    @Override
+    public Optional<SourceOffset> carryFrontiersTo(Catalog next) {
+        return Optional.empty();
+    }
 
     @Override
     public Optional<Instant> latestTick() {

@@ -82,6 +82,11 @@ public interface Database {
      */
     Outcome commit(Write write);
 
+    /** The same, but it throws LOCK_NOT_AVAILABLE, with nothing committed, once it has waited a moment for an open transaction. */
+    default Outcome commitUnlessLocked(Write write) {
+        return commit(write);
+    }
+
     /**
      * For a write that is too large to be worth keeping in memory or sending through the log.
      *

@@ -62,6 +62,11 @@ public record Rebase(Plan plan, PlanFootprint footprint, List<DefinitionEdit> ed
         return next(live, merging).pruned(plan.next().retainsPrior() ? List.of(live) : List.of(), pinned);
     }
 
+    /** The tables after a swap, without the views. */
+    public Catalog tablesOver(Catalog live) {
+        return new Catalog(overlay(live.tables(), plan.next().catalog().tables()), Map.of());
+    }
+
     /** Whether the plan was made from this version, so that its own files, as they were written, are the next. */
     public boolean isPlannedFrom(GraphVersion live) {
         return plan.next().number() == live.number() + 1;

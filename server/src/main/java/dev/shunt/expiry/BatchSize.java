@@ -32,6 +32,11 @@ final class BatchSize {
         rows = Math.max(1, Math.min(rows, tried) / 2);
     }
 
+    /** Twice as many would not have fitted in memory. */
+    void wasLargeEnough(int count) {
+        rows = Math.min(rows, count);
+    }
+
     /**
      * @param waited how long it took until all earlier writes had been computed
      * @param isNeeded whether rows expire less than twice as fast as they come due

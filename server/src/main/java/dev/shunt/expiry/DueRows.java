@@ -44,8 +44,12 @@ final class DueRows {
     /** Values of the first columns. No row lies before them. */
     private List<Object> start = List.of();
 
-    /** @param least the first of them in the order, by its first columns */
-    record Found(int count, Optional<List<Object>> least, boolean areAll, boolean wasCutShort) {}
+    /**
+     * @param count how many were taken
+     * @param least the first in the order of all that were offered, by its first columns
+     * @param areAll whether no other row is before the position
+     */
+    record Found(int count, Optional<List<Object>> least, boolean areAll) {}
 
     DueRows(TableDefinition table) {
         this.table = table;
@@ -69,17 +73,17 @@ final class DueRows {
     }
 
     /**
-     * Gives about so many rows before the position, in the table's columns, of which only its key and those that expiry uses are filled in.
+     * Offers about so many rows before the position, in the table's columns, of which only its key and those that expiry uses are filled in.
      *
-     * @param taker says whether it has room for more
+     * @param taker says whether it has taken the row
      */
     Found read(Snapshot snapshot, long before, int most, Predicate<Object[]> taker) {
         int ofAShard = Math.ceilDiv(most, snapshot.shardCount());
         int count = 0;
         Object[] least = null;
-        boolean hasRoom = true;
+        int offered = 0;
         try (RowCursor rows = firstOfEachShard(snapshot, before, ofAShard)) {
-            for (Object[] row = rows.next(); row != null && hasRoom; row = rows.next()) {
+            for (Object[] row = rows.next(); row != null; row = rows.next()) {
                 least = least == null || compare(row, least) < 0 ? row.clone() : least;
                 var whole = new Object[table.columns().size()];
                 for (int column = 0; column < row.length; column++) {
@@ -88,22 +92,22 @@ final class DueRows {
                 if (Expiry.positionOf(whole[expiry.column()]) >= before) {
                     throw new IllegalStateException("A row that is not due was about to expire from " + table.name());
                 }
-                count++;
-                hasRoom = taker.test(whole);
+                offered++;
+                // There may be more shards than rows are wanted.
+                count += (count < most || ofAShard > 1) && taker.test(whole) ? 1 : 0;
             }
         }
         return new Found(
                 count,
                 Optional.ofNullable(least).map(row -> List.of(Arrays.copyOf(row, orderWidth))),
-                hasRoom && count < ofAShard,
-                !hasRoom);
+                count == offered && count < ofAShard);
     }
 
-    /** Says that what was found before that position has been deleted. */
+    /** Says that what was taken before that position has been deleted. */
     void pass(Found found, long before) {
         if (found.areAll) {
             start = List.of(timeAt(before).value());
-        } else if (!found.wasCutShort) {
+        } else {
             start = found.least.orElseThrow();
         }
     }

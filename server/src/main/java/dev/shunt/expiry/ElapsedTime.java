@@ -18,8 +18,12 @@ final class ElapsedTime {
     /** The most by which a logged time has been ahead of the monotonic clock. */
     private long offset;
 
-    ElapsedTime(LongSupplier monotonicMillis) {
+    /** The same for the wall clock as this node started, or for any time that has been logged since. */
+    private long offsetSinceStart;
+
+    ElapsedTime(LongSupplier monotonicMillis, long startedAtMillis) {
         this.monotonicMillis = monotonicMillis;
+        offsetSinceStart = startedAtMillis - monotonicMillis.getAsLong();
     }
 
     /** Takes note of a logged state, and gives the latest time, in milliseconds, that can have come by now. */
@@ -27,7 +31,13 @@ final class ElapsedTime {
         long now = monotonicMillis.getAsLong();
         boolean isSameCount = confirmedAt.equals(OptionalLong.of(logged.confirmedAt()));
         offset = isSameCount ? Math.max(offset, logged.time() - now) : logged.time() - now;
+        offsetSinceStart = Math.max(offsetSinceStart, offset);
         confirmedAt = OptionalLong.of(logged.confirmedAt());
         return now + offset;
+    }
+
+    /** The same while the log has no time. */
+    synchronized long sinceStart() {
+        return monotonicMillis.getAsLong() + offsetSinceStart;
     }
 }

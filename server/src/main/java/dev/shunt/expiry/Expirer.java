@@ -3,6 +3,7 @@ package dev.shunt.expiry;
 import dev.shunt.admin.ClusterTime;
 import dev.shunt.admin.ExpiryApi;
 import dev.shunt.admin.ExpiryState;
+import dev.shunt.admin.HeldRows;
 import dev.shunt.algebra.Expiry;
 import dev.shunt.algebra.Field;
 import dev.shunt.database.CommitPoint;
@@ -14,13 +15,16 @@ import dev.shunt.value.SqlState;
 import dev.shunt.value.ValueText;
 import java.time.Duration;
 import java.time.Instant;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import java.util.stream.Collectors;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -31,11 +35,20 @@ import org.slf4j.LoggerFactory;
 final class Expirer {
     private static final Logger LOG = LoggerFactory.getLogger(Expirer.class);
 
+    /** The first at which the log keeps a time for a cluster without a retention. */
+    private static final int LEVEL_OF_JUMPS = 7;
+
+    private static final long NOTABLE_MILLIS = (long) (1000 * ExpiryApi.Report.NOTABLE_SECONDS);
+
+    /** What came of one table's turn. */
+    private record Turn(ExpiryLog.Entry entry, boolean hasMore) {}
+
     private final Database database;
     private final ExpiryLog log;
     private final FrontierHolds holds;
     private final ElapsedTime elapsed;
     private final Supplier<Optional<ClusterTime>> clock;
+    private final HeldRows.Finder heldRows;
     private final Map<String, TableExpiry> tables = new ConcurrentHashMap<>();
     private long version = -1;
 
@@ -44,7 +57,9 @@ final class Expirer {
             ExpiryLog log,
             FrontierHolds holds,
             ElapsedTime elapsed,
-            Supplier<Optional<ClusterTime>> clock) {
+            Supplier<Optional<ClusterTime>> clock,
+            HeldRows.Finder heldRows) {
+        this.heldRows = heldRows;
         this.database = database;
         this.log = log;
         this.holds = holds;
@@ -53,28 +68,55 @@ final class Expirer {
     }
 
     /** Gives whether more rows are due already. */
-    boolean round(LiveTables live) {
-        follow(live);
+    boolean round(Supplier<LiveTables> tablesNow) {
+        // A swap that changes these tables moves the entry, so in this order no frontier of an earlier version is
+        // logged after it.
         ExpiryLog.Entry entry = log.read();
+        LiveTables live = tablesNow.get();
+        follow(live);
         boolean isPaused = entry.state().filter(ExpiryState::paused).isPresent();
-        if (live.isRestoring() ? !isPaused : tables.isEmpty()) {
+        if (log.isReserved(version)) {
+            return false;
+        } else if (live.isRestoring() ? !isPaused : isPaused && tables.isEmpty()) {
             forget(entry);
             return false;
         }
-        Optional<ClusterTime> time =
-                clock.get().filter(now -> now.isConfirmed() || entry.state().isPresent());
-        if (isPaused || time.isEmpty()) {
+        Optional<Long> byClocks = clock.get()
+                .filter(now -> now.isConfirmed() || entry.state().isPresent())
+                .map(now -> now.instant().toEpochMilli());
+        if (isPaused || byClocks.isEmpty()) {
             return false;
         }
-        long byClocks = time.get().instant().toEpochMilli();
-        ExpiryState before = entry.state().orElseGet(() -> new ExpiryState(byClocks, byClocks, false, List.of()));
-        ExpiryState moved = movedTo(Math.min(byClocks, elapsed.after(before)), before.confirmedAt(), before);
+        long time = Math.min(byClocks.get(), entry.state().map(elapsed::after).orElseGet(elapsed::sinceStart));
+        ExpiryState before = entry.state().orElseGet(() -> new ExpiryState(time, time, false, List.of()));
+        if (tables.isEmpty()) {
+            watchClocks(entry, new ExpiryState(before.confirmedAt(), time, false, List.of()), byClocks.get());
+            return false;
+        }
+        ExpiryState moved = movedTo(time, before.confirmedAt(), entry, live);
+        elapsed.after(moved);
         return log.write(database, entry, Optional.of(moved))
                 && expire(live, new ExpiryLog.Entry(entry.version() + 1, Optional.of(moved)));
     }
 
+    /**
+     * Without a retention, each node measures the time by itself, and nothing is logged. But once the clocks have run ahead, that must
+     * outlast the nodes which saw it, for the first retention to come.
+     */
+    private void watchClocks(ExpiryLog.Entry entry, ExpiryState measured, long byClocks) {
+        if (byClocks - measured.time() < NOTABLE_MILLIS || database.featureLevel() < LEVEL_OF_JUMPS) {
+            forget(entry);
+        } else if (entry.state()
+                .filter(logged -> measured.time() - logged.time() < NOTABLE_MILLIS)
+                .isEmpty()) {
+            log.write(database, entry, Optional.of(measured));
+        }
+    }
+
     /** Takes the clocks at their word. */
-    void confirm(LiveTables live) {
+    void confirm(Supplier<LiveTables> tablesNow) {
+        ExpiryLog.Entry entry = log.read();
+        LiveTables live = tablesNow.get();
         follow(live);
         if (live.isRestoring() || tables.isEmpty()) {
             throw new SqlException(
@@ -88,10 +130,8 @@ final class Expirer {
                         "the nodes' clocks disagree, or have just jumped; set them right, or try again in a moment"))
                 .instant()
                 .toEpochMilli();
-        ExpiryLog.Entry entry = log.read();
-        ExpiryState before = entry.state().orElseGet(() -> new ExpiryState(now, now, false, List.of()));
-        if (!log.write(database, entry, Optional.of(movedTo(now, now, before)))) {
-            throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "another node has become the coordinator");
+        if (!log.write(database, entry, Optional.of(movedTo(now, now, entry, live)))) {
+            throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the coordinator or the tables have just changed");
         }
     }
 
@@ -116,14 +156,14 @@ final class Expirer {
             Catalog.Writable table, Optional<ExpiryState.Frontier> frontier, Optional<Instant> now) {
         Optional<TableExpiry> work =
                 Optional.ofNullable(tables.get(table.definition().name()));
-        Field time = timeOf(table);
+        Field time = Frontiers.timeOf(table);
         return new ExpiryApi.TableReport(
                 table.definition().name(),
                 time.name(),
                 table.definition().expiry().orElseThrow().periodInWords(),
                 frontier.map(logged -> ValueText.format(Expiry.valueAt(logged.position(), time.type()))),
-                now.map(instant ->
-                        ValueText.format(Expiry.valueAt(cutoffOf(table, instant.toEpochMilli()), time.type()))),
+                now.map(instant -> ValueText.format(
+                        Expiry.valueAt(Frontiers.cutoffOf(table, instant.toEpochMilli()), time.type()))),
                 frontier.map(ExpiryState.Frontier::expired).orElse(0L),
                 work.map(TableExpiry::lagSeconds).orElse(0.0),
                 work.flatMap(TableExpiry::obstacle));
@@ -140,35 +180,32 @@ final class Expirer {
     }
 
     private void forget(ExpiryLog.Entry entry) {
-        holds.forgetAnnounced();
         if (entry.state().isPresent()) {
             log.write(database, entry, Optional.empty());
         }
     }
 
-    private ExpiryState movedTo(long time, long confirmedAt, ExpiryState before) {
-        return holds.announce(() -> new ExpiryState(
-                confirmedAt,
-                time,
-                false,
-                tables.values().stream()
-                        .map(work -> frontierAt(time, work.table(), before.frontierOf(work.table())))
-                        .sorted(Comparator.comparing(ExpiryState.Frontier::table))
-                        .toList()));
-    }
-
-    /** Where rows have been added to totals, it never goes back. Any other table takes older rows again once its period is longer. */
-    private ExpiryState.Frontier frontierAt(long time, Catalog.Writable table, Optional<ExpiryState.Frontier> before) {
-        long position = Math.min(cutoffOf(table, time), holds.limitFor(table));
-        if (before.isPresent()
-                && !table.definition().expiry().orElseThrow().rollups().isEmpty()) {
-            position = Math.max(position, before.get().position());
-        }
-        return new ExpiryState.Frontier(
-                table.definition().name(),
-                table.store().id().number(),
-                position,
-                before.map(ExpiryState.Frontier::expired).orElse(0L));
+    private ExpiryState movedTo(long time, long confirmedAt, ExpiryLog.Entry entry, LiveTables live) {
+        Set<Catalog.Writable> objected = live.expiring().stream()
+                .filter(table -> live.objections().apply(table).isPresent())
+                .collect(Collectors.toSet());
+        Function<Catalog.Writable, Optional<ExpiryState.Frontier>> moved = table -> {
+            Optional<ExpiryState.Frontier> before = entry.state().flatMap(state -> state.frontierOf(table));
+            // A table from which nothing may expire refuses only the rows that totals may have.
+            return objected.contains(table)
+                    ? before.filter(_ -> Frontiers.hasTotals(table))
+                    : Optional.of(Frontiers.movedTo(time, holds.limitFor(table), table, before));
+        };
+        return holds.announce(
+                entry,
+                () -> new ExpiryState(
+                        confirmedAt,
+                        time,
+                        false,
+                        live.expiring().stream()
+                                .map(moved)
+                                .flatMap(Optional::stream)
+                                .toList()));
     }
 
     private boolean expire(LiveTables live, ExpiryLog.Entry logged) {
@@ -178,19 +215,12 @@ final class Expirer {
         try (Snapshot snapshot = database.latestSnapshot(CommitPoint.START, true)) {
             Duration waited = Duration.ofNanos(System.nanoTime() - start);
             for (TableExpiry work : new TreeMap<>(tables).values()) {
-                ExpiryState state = entry.state().orElseThrow();
-                Optional<TableExpiry.Batch> batch = read(work, live, snapshot, state);
-                if (batch.isEmpty()) {
-                    continue;
-                }
-                Optional<ExpiryState> after =
-                        Optional.of(state.afterExpiring(batch.get().found().count(), work.table()));
-                if (database.commit(batch.get().with(entry.next(after))) instanceof Database.Outcome.Committed) {
-                    entry = new ExpiryLog.Entry(entry.version() + 1, after);
-                    hasMore |= work.committed(batch.get(), waited);
-                } else {
-                    work.conflicted(batch.get());
-                    hasMore |= batch.get().found().count() > 1;
+                Optional<String> objection = live.objections().apply(work.table());
+                objection.ifPresent(work::stopFor);
+                if (objection.isEmpty() && !log.isReserved(version)) {
+                    Turn turn = takeTurn(work, snapshot, entry, waited);
+                    entry = turn.entry;
+                    hasMore |= turn.hasMore;
                 }
             }
         }
@@ -198,40 +228,50 @@ final class Expirer {
     }
 
     /** One table's trouble holds up no other. */
-    private Optional<TableExpiry.Batch> read(TableExpiry work, LiveTables live, Snapshot snapshot, ExpiryState state) {
-        Catalog.Writable table = work.table();
-        Optional<String> objection = live.objections().apply(table.definition());
-        if (objection.isPresent()) {
-            work.stopFor(objection.get());
-            return Optional.empty();
-        }
-        // The frontier is the later of the two if the period has been made longer.
-        long bound = Math.min(state.frontierOf(table).orElseThrow().position(), cutoffOf(table, state.time()));
+    private Turn takeTurn(TableExpiry work, Snapshot snapshot, ExpiryLog.Entry entry, Duration waited) {
         Optional<String> before = work.obstacle();
-        try {
-            return work.read(snapshot, bound, database.maxWriteBytes() / 2);
+        try (var memory = new BatchMemory(database.maxWriteBytes())) {
+            ExpiryState state = entry.state().orElseThrow();
+            // The frontier is the later of the two if the period has been made longer.
+            return state.frontierOf(work.table())
+                    .map(frontier -> Math.min(frontier.position(), Frontiers.cutoffOf(work.table(), state.time())))
+                    .flatMap(bound -> work.read(snapshot, bound, heldIn(work.table()), memory))
+                    .map(batch -> commit(work, batch, entry, waited))
+                    .orElse(new Turn(entry, false));
         } catch (SqlException failure) {
+            if ((failure.state() == SqlState.OUT_OF_MEMORY || failure.state() == SqlState.LIMIT_EXCEEDED)
+                    && work.tryFewer()) {
+                return new Turn(entry, true);
+            } else if (failure.state() == SqlState.OUTCOME_UNKNOWN) {
+                // So is the entry that the next table's commit would follow.
+                throw failure;
+            }
             work.stopFor(failure.getMessage());
             if (!before.equals(work.obstacle())) {
                 LOG.warn(
                         "the rows of {} do not expire for now: {}",
-                        table.definition().name(),
+                        work.table().definition().name(),
                         failure.getMessage());
             }
-            return Optional.empty();
+            return new Turn(entry, false);
         }
     }
 
-    private static long cutoffOf(Catalog.Writable table, long millis) {
-        return table.definition()
-                .expiry()
-                .orElseThrow()
-                .cutoffAt(Instant.ofEpochMilli(millis), timeOf(table).type());
+    private Turn commit(TableExpiry work, TableExpiry.Batch batch, ExpiryLog.Entry entry, Duration waited) {
+        Optional<ExpiryState> after =
+                entry.state().map(state -> state.afterExpiring(batch.found().count(), work.table()));
+        if (database.commitUnlessLocked(batch.with(entry.next(after))) instanceof Database.Outcome.Committed) {
+            return new Turn(new ExpiryLog.Entry(entry.version() + 1, after), work.committed(batch, waited));
+        }
+        work.conflicted(batch);
+        return new Turn(entry, batch.found().count() > 1);
     }
 
-    private static Field timeOf(Catalog.Writable table) {
-        return table.definition()
-                .fields()
-                .get(table.definition().expiry().orElseThrow().column());
+    private HeldRows heldIn(Catalog.Writable table) {
+        try {
+            return heldRows.among(Set.of(table.store().id())).get();
+        } catch (InterruptedException | ExecutionException _) {
+            throw new SqlException(SqlState.CLUSTER_UNAVAILABLE, "the coordinator has changed");
+        }
     }
 }

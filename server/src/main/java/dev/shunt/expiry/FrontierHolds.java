@@ -20,8 +20,8 @@ public final class FrontierHolds {
     private final ExpiryLog log;
     private final Set<Hold> open = new HashSet<>();
 
-    /** Where each frontier is about to be. */
-    private Optional<ExpiryState> announced = Optional.empty();
+    /** Where each frontier is about to be. It counts for nothing once the log has an entry of that version. */
+    private ExpiryLog.Entry announced = new ExpiryLog.Entry(0, Optional.empty());
 
     public FrontierHolds(ExpiryLog log) {
         this.log = log;
@@ -33,13 +33,10 @@ public final class FrontierHolds {
     }
 
     /** Gives a state whose frontiers go no further than the holds let them. Later holds then begin at those. */
-    synchronized ExpiryState announce(Supplier<ExpiryState> heedingHolds) {
-        announced = Optional.of(heedingHolds.get());
-        return announced.get();
-    }
-
-    synchronized void forgetAnnounced() {
-        announced = Optional.empty();
+    synchronized ExpiryState announce(ExpiryLog.Entry before, Supplier<ExpiryState> heedingHolds) {
+        ExpiryState next = heedingHolds.get();
+        announced = new ExpiryLog.Entry(before.version() + 1, Optional.of(next));
+        return next;
     }
 
     /** How far the table's frontier may go. */
@@ -51,7 +48,10 @@ public final class FrontierHolds {
     }
 
     private long frontierOf(Catalog.Writable table) {
-        return Stream.concat(announced.stream(), log.read().state().stream())
+        ExpiryLog.Entry logged = log.read();
+        return Stream.concat(
+                        announced.state().filter(_ -> announced.version() > logged.version()).stream(),
+                        logged.state().stream())
                 .flatMap(state -> state.frontierOf(table).stream())
                 .mapToLong(ExpiryState.Frontier::position)
                 .max()

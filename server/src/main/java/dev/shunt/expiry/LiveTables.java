@@ -19,16 +19,24 @@ record LiveTables(
         long version,
         List<Catalog.Writable> expiring,
         boolean isRestoring,
-        Function<TableDefinition, Optional<String>> objections) {
-    static LiveTables of(GraphVersion live, Function<TableDefinition, Optional<String>> objections) {
+        Function<Catalog.Writable, Optional<String>> objections) {
+    static LiveTables of(GraphVersion live, Function<Catalog.Writable, Optional<String>> objections) {
         return new LiveTables(
-                live.number(),
-                live.catalog().tables().values().stream()
-                        .filter(table -> table.definition().expiry().isPresent())
-                        .sorted(Comparator.comparing(table -> table.definition().name()))
-                        .toList(),
-                live.catalog().tables().keySet().stream().anyMatch(RestoreTable.MARKER::mayBeNamed)
-                        && RestoreTable.MARKER.nameIn(live.sources()).isPresent(),
-                objections);
+                live.number(), expiringIn(live.catalog()), markerIn(live).isPresent(), objections);
+    }
+
+    /** By name. */
+    static List<Catalog.Writable> expiringIn(Catalog version) {
+        return version.tables().values().stream()
+                .filter(table -> table.definition().expiry().isPresent())
+                .sorted(Comparator.comparing(table -> table.definition().name()))
+                .toList();
+    }
+
+    /** The table that shows a restore to be unfinished. */
+    static Optional<TableDefinition> markerIn(GraphVersion live) {
+        return live.catalog().tables().keySet().stream().anyMatch(RestoreTable.MARKER::mayBeNamed)
+                ? RestoreTable.MARKER.nameIn(live.sources()).flatMap(live.catalog()::table)
+                : Optional.empty();
     }
 }

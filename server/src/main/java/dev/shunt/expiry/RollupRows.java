@@ -8,9 +8,11 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.expression.Evaluator;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Typing;
+import dev.shunt.query.operator.MemoryAllowance;
 import dev.shunt.session.write.RowEncoder;
-import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
+import dev.shunt.value.SqlException;
+import dev.shunt.value.SqlState;
 import dev.shunt.value.Type;
 import dev.shunt.value.ValueText;
 import dev.shunt.value.Values;
@@ -32,6 +34,9 @@ final class RollupRows {
     /** What a group takes in the heap beyond its values. */
     private static final int GROUP_BYTES = 200;
 
+    /** It is copied once more to be sent. */
+    private static final long COPIES_OF_A_CHANGE = 2;
+
     private record Column(
             Expiry.Fold fold, Evaluator value, Evaluator filter, BinaryOperator<Object> combine, Object ofNoRows) {}
 
@@ -39,10 +44,15 @@ final class RollupRows {
     private final RowEncoder encoder;
     private final Evaluator filter;
     private final List<Column> columns;
-    private final Map<ByteBuffer, Object[]> groups = new LinkedHashMap<>();
-    private long bytes;
 
-    RollupRows(Expiry.Rollup rollup, Catalog.Writable table) {
+    /** Whether a group can grow, as it comes to keep a longer value. */
+    private final boolean keepsValues;
+
+    private final Map<ByteBuffer, Object[]> groups = new LinkedHashMap<>();
+    private final BatchMemory memory;
+
+    RollupRows(Expiry.Rollup rollup, Catalog.Writable table, BatchMemory memory) {
+        this.memory = memory;
         this.table = table;
         encoder = new RowEncoder(table);
         filter = Evaluator.strict(rollup.filter());
@@ -51,14 +61,12 @@ final class RollupRows {
                         rollup.terms().get(column),
                         table.definition().fields().get(column).type()))
                 .toList();
+        keepsValues =
+                columns.stream().anyMatch(column -> column.fold == Expiry.Fold.MIN || column.fold == Expiry.Fold.MAX);
     }
 
     Catalog.Writable table() {
         return table;
-    }
-
-    long bytes() {
-        return bytes;
     }
 
     void add(Object[] expiring) {
@@ -72,13 +80,20 @@ final class RollupRows {
         }
         Object[] group = groups.putIfAbsent(ByteBuffer.wrap(encoder.delete(row).key()), row);
         if (group == null) {
-            bytes += GROUP_BYTES + 2L * RowCodec.encode(row).length;
+            memory.hold(GROUP_BYTES + MemoryAllowance.sizeOf(row));
+        } else if (keepsValues) {
+            long before = MemoryAllowance.sizeOf(group);
+            memory.hold(MemoryAllowance.sizeOf(addTo(group, row)) - before);
         } else {
             addTo(group, row);
         }
     }
 
-    /** The rows of the table that change. Each is right only if its key has not been written since the snapshot. */
+    /**
+     * The rows of the table that change. Each is right only if its key has not been written since the snapshot.
+     *
+     * @throws SqlException OUT_OF_MEMORY if several do not fit
+     */
     List<RowChange> over(Snapshot snapshot) {
         return groups.values().stream()
                 .gather(Gatherers.windowFixed(LOOKUPS_AT_ONCE))
@@ -98,7 +113,15 @@ final class RollupRows {
             var changes = new ArrayList<RowChange>();
             for (Object[] group : some) {
                 Object[] stored = scans.get(changes.size()).next();
-                changes.add(encoder.upsert(stored == null ? group : addTo(stored.clone(), group)));
+                RowChange change = encoder.upsert(stored == null ? group : addTo(stored.clone(), group));
+                changes.add(change);
+                memory.hold(COPIES_OF_A_CHANGE * (change.key().length + change.row().length));
+                if (memory.isFull() && groups.size() > 1) {
+                    throw new SqlException(
+                            SqlState.OUT_OF_MEMORY,
+                            "the rows of %s that would change do not fit in memory"
+                                    .formatted(table.definition().name()));
+                }
             }
             return changes;
         } finally {

@@ -1,5 +1,6 @@
 package dev.shunt.expiry;
 
+import dev.shunt.admin.HeldRows;
 import dev.shunt.algebra.Expiry;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Snapshot;
@@ -7,6 +8,7 @@ import dev.shunt.database.SourceOffset;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.protocol.WritePart;
 import dev.shunt.session.write.RowEncoder;
 import dev.shunt.value.SqlException;
 import java.time.Duration;
@@ -14,7 +16,6 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.Stream;
 
 /**
@@ -28,11 +29,15 @@ final class TableExpiry {
     /** What a row takes in the heap beyond its key: a change and a read. */
     private static final int ROW_BYTES = 120;
 
+    private static final String WAITS_FOR_A_TRANSACTION =
+            "waits for an open transaction that has deleted some of its due rows";
+
     private final Catalog.Writable table;
     private final Expiry expiry;
     private final RowEncoder encoder;
     private final DueRows due;
     private final BatchSize size = new BatchSize();
+    private int tried;
     private long lastBound = Long.MIN_VALUE;
     private Optional<Place> lastCommitted = Optional.empty();
     private volatile double lagMicros;
@@ -45,13 +50,18 @@ final class TableExpiry {
         }
     }
 
-    /** A transaction that has yet to be committed. */
+    /**
+     * A transaction that has yet to be committed.
+     *
+     * @param isLarge whether it takes so much memory that twice as many rows would not fit
+     */
     record Batch(
             List<Catalog.Writable> tables,
             List<RowChange> changes,
             CommitPoint readAt,
             DueRows.Found found,
-            long bound) {
+            long bound,
+            boolean isLarge) {
         Place place() {
             return new Place(Expiry.positionOf(found.least().orElseThrow().getFirst()), bound);
         }
@@ -100,11 +110,12 @@ final class TableExpiry {
     }
 
     /**
-     * Empty if no row can expire now.
+     * Empty if no row can expire now. A row that an open transaction has deleted is left to that.
      *
      * @param snapshot covers the commit of a frontier that is not before {@code bound}
      */
-    Optional<Batch> read(Snapshot snapshot, long bound, long mostBytes) {
+    Optional<Batch> read(Snapshot snapshot, long bound, HeldRows held, BatchMemory memory) {
+        tried = 0;
         if (bound < lastBound) {
             due.startOver();
         }
@@ -112,46 +123,71 @@ final class TableExpiry {
         if (!table.equals(snapshot.catalog().tables().get(table.definition().name()))) {
             return Optional.empty();
         }
-        obstacle = obstacleIn(snapshot);
+        obstacle = obstacleIn(snapshot, held);
         if (obstacle.isPresent()) {
             return Optional.empty();
         }
         List<RollupRows> rollups = expiry.rollups().stream()
                 .map(rollup ->
-                        new RollupRows(rollup, snapshot.catalog().tables().get(rollup.table())))
+                        new RollupRows(rollup, snapshot.catalog().tables().get(rollup.table()), memory))
                 .toList();
         var changes = new ArrayList<RowChange>();
-        var bytes = new AtomicLong();
+        tried = size.rows();
         DueRows.Found found = due.read(snapshot, bound, size.rows(), row -> {
-            changes.add(encoder.delete(row));
-            long held = bytes.addAndGet(ROW_BYTES + changes.getLast().key().length);
-            for (RollupRows rollup : rollups) {
-                add(row, rollup);
-                held += rollup.bytes();
+            RowChange deletion = encoder.delete(row);
+            if (held.isLocked().test(WritePart.keyHash(deletion.table(), deletion.key()))) {
+                stopFor(WAITS_FOR_A_TRANSACTION);
+                return false;
+            } else if (memory.isHalfFull()) {
+                return false;
             }
-            return held < mostBytes;
+            changes.add(deletion);
+            memory.hold(ROW_BYTES + deletion.key().length);
+            rollups.forEach(rollup -> add(row, rollup));
+            return true;
         });
+        tried = found.count();
         if (found.count() == 0) {
             due.pass(found, bound);
-            lagMicros = 0;
+            lagMicros = lagOf(found, bound);
             return Optional.empty();
         }
-        rollups.forEach(rollup -> changes.addAll(rollup.over(snapshot)));
+        try {
+            rollups.forEach(rollup -> changes.addAll(rollup.over(snapshot)));
+        } catch (SqlException failure) {
+            lagMicros = lagOf(found, bound);
+            throw failure;
+        }
         return Optional.of(new Batch(
                 Stream.concat(Stream.of(table), rollups.stream().map(RollupRows::table))
                         .toList(),
                 changes,
                 snapshot.point(),
                 found,
-                bound));
+                bound,
+                memory.isHalfFull()));
+    }
+
+    private static double lagOf(DueRows.Found found, long bound) {
+        return found.least()
+                .map(least -> (double) bound - Expiry.positionOf(least.getFirst()))
+                .orElse(0.0);
+    }
+
+    /** After the last read, or its commit, has found no room. False if it was of a single row. */
+    boolean tryFewer() {
+        if (tried > 0) {
+            size.wasTooLarge(tried);
+        }
+        return tried > 1;
     }
 
     /** Gives whether more rows are due already. */
     boolean committed(Batch batch, Duration waited) {
         DueRows.Found found = batch.found;
-        boolean wasFull = found.wasCutShort() || size.isFilledBy(found.count());
-        if (found.wasCutShort()) {
-            size.wasTooLarge(found.count());
+        boolean wasFull = batch.isLarge || size.isFilledBy(found.count());
+        if (batch.isLarge) {
+            size.wasLargeEnough(found.count());
         } else {
             size.committed(
                     found.count(),
@@ -159,7 +195,7 @@ final class TableExpiry {
                     lastCommitted.filter(batch::hasGainedLittleOn).isPresent());
         }
         lastCommitted = Optional.of(batch.place());
-        lagMicros = wasFull ? batch.place().lagMicros() : 0;
+        lagMicros = wasFull || obstacle.isPresent() ? batch.place().lagMicros() : 0;
         due.pass(found, batch.bound);
         return wasFull;
     }
@@ -181,7 +217,7 @@ final class TableExpiry {
     }
 
     /** A snapshot within a large transaction lacks its rows, so they would be passed by. */
-    private Optional<String> obstacleIn(Snapshot snapshot) {
+    private Optional<String> obstacleIn(Snapshot snapshot, HeldRows held) {
         List<String> tables = Stream.concat(
                         Stream.of(table.definition().name()),
                         expiry.rollups().stream().map(Expiry.Rollup::table))
@@ -190,6 +226,10 @@ final class TableExpiry {
                 .filter(load -> !Collections.disjoint(load.affected(), tables))
                 .isPresent()) {
             return Optional.of("waits for a large transaction");
+        } else if (tables.stream()
+                .map(name -> snapshot.catalog().tables().get(name).store().id())
+                .anyMatch(held.cutOver()::contains)) {
+            return Optional.of("waits for a migration to swap");
         }
         return Optional.of("waits for its index to be built again").filter(_ -> !due.canBeReadIn(snapshot));
     }

@@ -45,7 +45,7 @@ final class Feeders {
                 register.read(key.source)
                         .record()
                         .ifPresent(record -> tables.keySet().stream()
-                                .filter(table -> hasPosition(record, table)
+                                .filter(table -> hasPosition(record, tables.get(table))
                                         || willBeReplaced(record, table)
                                         || (!key.isStopped
                                                 && !record.removed()
@@ -71,8 +71,10 @@ final class Feeders {
     }
 
     /** That outlasts a renaming of the table, and its leaving the declaration until the source's next commit. */
-    private boolean hasPosition(SourceRecord record, String table) {
-        return record.columnNames().containsKey(tables.get(table).store().id().number())
-                && !record.spec().rejects().equals(Optional.of(table));
+    static boolean hasPosition(SourceRecord record, Catalog.Writable table) {
+        return record.columnNames().containsKey(table.store().id().number())
+                && !record.spec()
+                        .rejects()
+                        .equals(Optional.of(table.definition().name()));
     }
 }

@@ -7,6 +7,7 @@ import dev.shunt.admin.DeclarationEdit;
 import dev.shunt.admin.ExpiryApi;
 import dev.shunt.admin.ExpiryState;
 import dev.shunt.admin.FirstCopy;
+import dev.shunt.admin.HeldRows;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.SourceApi.CheckSources;
 import dev.shunt.admin.SourceApi.DeclareSources;
@@ -102,7 +103,9 @@ public final class Sources implements SourceHost {
                 new ExpiryLog(sourceOffsets),
                 register.holds(),
                 changes.live(),
-                table -> ExpiringTables.objectionTo(table, register.declared()));
+                table -> new ExpiringTables(
+                                register.withRemoved(), changes.live().get().catalog())
+                        .objectionTo(table));
     }
 
     /** For every node, whether it coordinates or not. Interrupting the thread ends it. */
@@ -129,8 +132,8 @@ public final class Sources implements SourceHost {
     }
 
     @Override
-    public synchronized void keepTime(Supplier<Optional<ClusterTime>> time) {
-        expiry.start(time);
+    public synchronized void keepTime(Supplier<Optional<ClusterTime>> time, HeldRows.Finder held) {
+        expiry.start(time, held);
         Optional<Catalog.Writable> table =
                 Optional.ofNullable(withClock.get().tables().get(ClockTables.TICKS));
         if (!table.equals(ticker.map(Ticker::table))) {
@@ -147,6 +150,18 @@ public final class Sources implements SourceHost {
     @Override
     public ExpiryApi.Report confirmExpiry() {
         return expiry.confirm();
+    }
+
+    @Override
+    public Optional<String> obstacleToExpiry(Map<String, SourceSpec> sources, Catalog live, Catalog next) {
+        return new ExpiringTables(register.withRemoved(), live)
+                .obstacleTo(sources, next)
+                .or(() -> expiry.obstacleTo(live, next));
+    }
+
+    @Override
+    public Optional<SourceOffset> carryFrontiersTo(Catalog next) {
+        return expiry.carryTo(next);
     }
 
     private synchronized void stopTicking() {
@@ -317,10 +332,6 @@ public final class Sources implements SourceHost {
                 .map(wanted -> declare(new DeclareSources(wanted, true)))
                 .orElseGet(() -> new SourceChanges(List.of()));
         Map<String, SourceSpec> live = register.declared();
-        request.sources()
-                .orElse(live)
-                .forEach((name, spec) -> ExpiringTables.refusalOf(spec, name, withClock.get(), request.definitions())
-                        .ifPresent(why -> refuse(name, why)));
         var checks = new OriginChecks(withClock.get(), request.definitions());
         request.sources()
                 .orElse(live)
@@ -425,10 +436,15 @@ public final class Sources implements SourceHost {
         var changes = new ArrayList<String>();
         var sources = new TreeMap<>(request.sources());
         // This comes first, as a source may at once bring rows that are behind a frontier.
-        expiry.restore(Objects.requireNonNullElse(sources.remove(ExpiryState.NAME), ""));
+        String frontiers = Objects.requireNonNullElse(sources.remove(ExpiryState.NAME), "");
+        var records = new TreeMap<String, SourceRecord>();
+        sources.forEach((name, text) ->
+                records.put(name, Json.read(text, SourceRecord.class).restoredInto(tables)));
+        expiry.restore(
+                ExpiryState.restoredFrom(frontiers, request.tables()),
+                new ExpiringTables(records, this.changes.live().get().catalog())::objectionTo);
         expiry.report().flatMap(ExpiryApi.Report::advice).ifPresent(changes::add);
-        sources.forEach((name, text) -> {
-            SourceRecord saved = Json.read(text, SourceRecord.class).restoredInto(tables);
+        records.forEach((name, saved) -> {
             SourceRecord restored = switch (saved.spec().kind()) {
                 case POSTGRES -> KeptSlots.restore(name, saved, numbers, request.slots());
                 case KAFKA -> KafkaReader.restore(saved, numbers);

@@ -3,6 +3,7 @@ package dev.shunt.expiry;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.ClusterTime;
+import dev.shunt.admin.HeldRows;
 import dev.shunt.database.Database;
 import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
@@ -27,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -34,6 +36,7 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * Three nodes take turns at expiry, and those that were deposed go on. Commits and answers get lost, nodes restart, the clocks jump, the period
@@ -49,7 +52,7 @@ class ExpirySimulationTest {
     /** It has a monotonic clock of its own. */
     private final class Node {
         final long origin = random.nextInt();
-        final ElapsedTime elapsed = new ElapsedTime(() -> now + origin);
+        final ElapsedTime elapsed = new ElapsedTime(() -> now + origin, now + skew);
         Expirer expirer = newTerm();
 
         Expirer newTerm() {
@@ -58,7 +61,8 @@ class ExpirySimulationTest {
                     log,
                     new FrontierHolds(log),
                     elapsed,
-                    () -> Optional.of(new ClusterTime(Instant.ofEpochMilli(now + skew), true)));
+                    () -> Optional.of(new ClusterTime(Instant.ofEpochMilli(now + skew), true)),
+                    _ -> CompletableFuture.completedFuture(HeldRows.NONE));
         }
     }
 
@@ -108,7 +112,7 @@ class ExpirySimulationTest {
         hasFaults = false;
         skew = 0;
         Node last = anyNode();
-        last.expirer.confirm(live());
+        last.expirer.confirm(this::live);
         for (int round = 0; round < 30; round++) {
             round(last);
         }
@@ -135,8 +139,65 @@ class ExpirySimulationTest {
                 .isEqualTo(3_600);
         assertThat(restarted.expirer.report(live()).orElseThrow().advice()).isPresent();
 
-        restarted.expirer.confirm(live());
+        restarted.expirer.confirm(this::live);
         assertThat(log.read().state().orElseThrow().time()).isEqualTo(now);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void aFirstRetentionDoesNotTrustClocksThatHaveJumped(boolean restarts) {
+        random = new Random(1);
+        database.define(
+                "CREATE TABLE events (id BIGINT PRIMARY KEY, at TIMESTAMPTZ, kind INT NOT NULL, amount INT NOT NULL);");
+        var none = new LiveTables(0, List.of(), false, _ -> Optional.empty());
+        var node = new Node();
+        put(1, new Event(now, 0, 5));
+        node.expirer.round(() -> none);
+        assertThat(database.sourceOffsets()).isEmpty();
+
+        skew = restarts ? 3_600_000 : 30_000;
+        node.expirer.round(() -> none);
+        node = restarts ? new Node() : node;
+        define(20);
+        round(node);
+        assertThat(rowsOf("events")).hasSize(1);
+
+        now += 21_000;
+        round(node);
+        assertThat(rowsOf("events")).isEmpty();
+    }
+
+    @Test
+    void aBatchIsBoundedTogetherWithTheStoredTotals() {
+        random = new Random(1);
+        database.define("""
+                CREATE TABLE events (id BIGINT PRIMARY KEY, at TIMESTAMPTZ, kind INT NOT NULL, amount INT NOT NULL)
+                  WITH (retention = '1 second', retention_column = at);
+                CREATE TABLE gone (kind INT PRIMARY KEY, events BIGINT, longest TEXT)
+                  ON EXPIRY ADD SELECT kind, count(*), max(amount::text) FROM events GROUP BY kind;""");
+        var expirer = new Expirer(
+                database,
+                log,
+                new FrontierHolds(log),
+                new ElapsedTime(() -> now, now),
+                () -> Optional.of(new ClusterTime(Instant.ofEpochMilli(now), true)),
+                _ -> CompletableFuture.completedFuture(HeldRows.NONE));
+        Catalog.Writable gone = table("gone");
+        for (long kind = 0; kind < 100; kind++) {
+            commit(gone, new RowEncoder(gone).upsert(new Object[] {kind, 1L, "z".repeat(200_000)}));
+            put(kind, new Event(now, kind, 5));
+        }
+        now += 2_000;
+
+        for (int round = 0; round < 40; round++) {
+            expirer.round(this::live);
+            assertThat(database.lastWrite().changes().stream()
+                            .mapToLong(change -> change.row().length)
+                            .sum())
+                    .isLessThanOrEqualTo(database.maxWriteBytes());
+        }
+        assertThat(rowsOf("events")).isEmpty();
+        assertThat(rowsOf("gone")).extracting(row -> row[1]).hasSize(100).containsOnly(2L);
     }
 
     @Test
@@ -169,18 +230,19 @@ class ExpirySimulationTest {
                 log,
                 holds,
                 nodes.getFirst().elapsed,
-                () -> Optional.of(new ClusterTime(Instant.ofEpochMilli(now), true)));
+                () -> Optional.of(new ClusterTime(Instant.ofEpochMilli(now), true)),
+                _ -> CompletableFuture.completedFuture(HeldRows.NONE));
         FrontierHolds.Hold hold = holds.newHold();
         long position = 1000 * now;
         assertThat(hold.admit(table("events"), position)).isEmpty();
         now += 60_000;
 
-        expirer.round(live());
+        expirer.round(this::live);
         assertThat(frontier()).isEqualTo(position);
         assertThat(hold.admit(table("events"), position - 1)).hasValue(position);
 
         hold.release();
-        expirer.round(live());
+        expirer.round(this::live);
         assertThat(hold.admit(table("events"), position)).isPresent();
     }
 
@@ -216,7 +278,7 @@ class ExpirySimulationTest {
 
     private void round(Node node) {
         try {
-            node.expirer.round(live());
+            node.expirer.round(this::live);
         } catch (SqlException lost) {
             assertThat(lost.state()).isEqualTo(SqlState.OUTCOME_UNKNOWN);
         }
@@ -227,7 +289,7 @@ class ExpirySimulationTest {
                 Database.class.getClassLoader(), new Class<?>[] {Database.class}, (_, method, arguments) -> {
                     try {
                         return switch (method.getName()) {
-                            case "commit" -> commitOfExpiry((Write) arguments[0]);
+                            case "commit", "commitUnlessLocked" -> commitOfExpiry((Write) arguments[0]);
                             // Batches are then cut short too.
                             case "maxWriteBytes" -> random.nextBoolean() ? 2_000L : database.maxWriteBytes();
                             default -> method.invoke(database, arguments);

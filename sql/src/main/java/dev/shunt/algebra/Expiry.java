@@ -16,6 +16,7 @@ import java.time.Instant;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 
 /**
@@ -77,18 +78,28 @@ public record Expiry(int column, Interval period, String zone, List<Rollup> roll
 
     /** Rows before this position are due at that time. A date is due once all of its day is. */
     public long cutoffAt(Instant time, Type type) {
-        var typing = new Typing(Zone.named(zone));
-        Expression start = typing.operator("-", Clock.constant(time), new Expression.Constant(period, Type.INTERVAL));
-        return positionOf(
-                Evaluator.strict(typing.cast(start, Type.of(type.kind()))).evaluate(new Object[0]));
+        Zone clocks = Zone.named(zone);
+        Expression start =
+                new Typing(clocks).operator("-", Clock.constant(time), new Expression.Constant(period, Type.INTERVAL));
+        var instant = (ZonedTimestamp) Evaluator.strict(start).evaluate(new Object[0]);
+        return switch (type.kind()) {
+            case DATE -> Math.floorDiv(clocks.firstLocalFrom(instant).micros(), MICROS_PER_DAY) * MICROS_PER_DAY;
+            case TIMESTAMP -> clocks.firstLocalFrom(instant).micros();
+            default -> instant.micros();
+        };
     }
 
-    /** Whether on some day it keeps rows for less time than the other, as 1 month does in March beside 30 days. */
+    /** Whether on some day it keeps rows for less time than the other, as 1 month does in March beside 30 days, or 1 day in spring beside 24 hours. */
     public boolean mayBeShorterThan(Expiry other) {
         long months = (long) period.months() - other.period.months();
         long days =
                 months * (months < 0 ? LONGEST_MONTH_DAYS : SHORTEST_MONTH_DAYS) + period.days() - other.period.days();
-        return days * MICROS_PER_DAY + period.micros() - other.period.micros() < 0;
+        long micros = period.micros() - other.period.micros();
+        boolean tradesDaysForHours = micros != 0 && (months != 0 || days != 0);
+        long shift = tradesDaysForHours
+                ? TimeUnit.MICROSECONDS.convert(Zone.named(zone).seasonalShift())
+                : 0;
+        return days * MICROS_PER_DAY + micros < shift;
     }
 
     public String periodInWords() {

@@ -24,6 +24,8 @@ public enum NodeShare {
     SOURCES(4),
     /** The maps that go to files when they are large, as of a table that a source replaces, or a topic that a sink compares. */
     SCRATCH_MAPS(8),
+    /** The one transaction with which the coordinator's node expires rows. */
+    EXPIRY(16),
     PLANNING(4),
     /** The rows from which a migration is estimated. */
     SAMPLES(8),

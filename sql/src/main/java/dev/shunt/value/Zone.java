@@ -188,6 +188,32 @@ public final class Zone {
         return new ZonedTimestamp(local.micros() - offset.getTotalSeconds() * Gregorian.MICROS_PER_SECOND);
     }
 
+    /** The earliest local time that {@link #toInstant} does not put before this instant. It lies before {@link #toLocal} where the clocks change. */
+    public Timestamp firstLocalFrom(ZonedTimestamp instant) {
+        Timestamp local = toLocal(instant);
+        ZonedTimestamp meant = toInstant(local);
+        Instant second = Instant.ofEpochSecond(Math.floorDiv(meant.micros(), Gregorian.MICROS_PER_SECOND));
+        ZoneOffsetTransition change = rules.previousTransition(second.plusSeconds(1));
+        if (meant.micros() > instant.micros()) {
+            return new Timestamp(change.getDateTimeAfter().toEpochSecond(ZoneOffset.UTC) * Gregorian.MICROS_PER_SECOND);
+        }
+        boolean followsAGap = change != null
+                && change.isGap()
+                && second.isBefore(change.getInstant().plus(change.getDuration()));
+        return followsAGap
+                ? new Timestamp(local.micros() - change.getDuration().toSeconds() * Gregorian.MICROS_PER_SECOND)
+                : local;
+    }
+
+    /** The most by which its clocks are set forward or back each year. */
+    public Duration seasonalShift() {
+        return rules.getTransitionRules().stream()
+                .map(rule -> Duration.ofSeconds(Math.abs(rule.getOffsetAfter().getTotalSeconds()
+                        - rule.getOffsetBefore().getTotalSeconds())))
+                .max(Duration::compareTo)
+                .orElse(Duration.ZERO);
+    }
+
     @Override
     public boolean equals(Object other) {
         return other instanceof Zone zone && name.equals(zone.name);

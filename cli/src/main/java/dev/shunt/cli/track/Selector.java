@@ -5,6 +5,8 @@ import dev.shunt.cli.input.GraphInput;
 import dev.shunt.merge.GrantSelection;
 import dev.shunt.sql.WrittenDefinition;
 import dev.shunt.sql.parse.Comments;
+import dev.shunt.sql.parse.DefinitionParser;
+import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.DefinitionText;
 import dev.shunt.sql.text.GraphText;
@@ -13,6 +15,7 @@ import java.util.Arrays;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
@@ -45,9 +48,58 @@ public final class Selector {
 
     /** With nothing to select, it starts from all. */
     public List<DefinitionEdit> pick(List<String> select, List<String> exclude) {
-        var names = new HashSet<>(select.isEmpty() ? paths.keySet() : withGrants(union(select)));
+        var names = new HashSet<>(select.isEmpty() ? paths.keySet() : withGrants(withTotals(union(select))));
         names.removeAll(withGrants(union(exclude)));
+        requireWholeExpiry(names);
         return new GrantSelection(folder, edits).of(names);
+    }
+
+    /** A table of totals that is edited goes with the table whose rows it adds up. */
+    private Set<String> withTotals(Set<String> names) {
+        var all = new HashSet<>(names);
+        edits.stream()
+                .filter(edit -> tablesAddedUpBy(edit).anyMatch(names::contains))
+                .forEach(edit -> all.add(edit.name()));
+        return all;
+    }
+
+    /** Rows expire as soon as their table is live, and what the rest of the folder says of them would come too late. */
+    private void requireWholeExpiry(Set<String> names) {
+        List<DefinitionEdit> sent =
+                edits.stream().filter(edit -> names.contains(edit.name())).toList();
+        for (DefinitionEdit left :
+                edits.stream().filter(edit -> !names.contains(edit.name())).toList()) {
+            boolean isZone = left.name().equals(Definition.TimeZone.NAME);
+            Set<String> addedUp = tablesAddedUpBy(left).collect(Collectors.toSet());
+            for (DefinitionEdit edit : isZone || !addedUp.isEmpty() ? sent : List.<DefinitionEdit>of()) {
+                if (tableIn(edit.after())
+                        .anyMatch(table -> isZone
+                                ? table.retention().isPresent()
+                                        || table.rollup().isPresent()
+                                : table.retention().isPresent() && addedUp.contains(edit.name()))) {
+                    throw new IllegalArgumentException(
+                            "The selection changes %s, and leaves out %s, so rows would expire without it. Nothing was changed. Apply the two together."
+                                    .formatted(
+                                            edit.name(),
+                                            isZone
+                                                    ? "the change of the time zone"
+                                                    : "the change of its totals " + left.name()));
+                }
+            }
+        }
+    }
+
+    private static Stream<String> tablesAddedUpBy(DefinitionEdit edit) {
+        return Stream.concat(tableIn(edit.before()), tableIn(edit.after()))
+                .flatMap(table -> table.rollup().stream())
+                .map(rollup -> rollup.from().text());
+    }
+
+    private static Stream<Definition.Table> tableIn(Optional<DefinitionText> text) {
+        return text.stream()
+                .flatMap(written -> DefinitionParser.parseAll(written.sql()).stream())
+                .filter(Definition.Table.class::isInstance)
+                .map(Definition.Table.class::cast);
     }
 
     /** A grant that comes or goes does so with any of its tables and views, and a comment with its own. */

@@ -40,6 +40,34 @@ class SelectorTest {
     }
 
     @Test
+    void aRetentionGoesOnlyWithItsTotalsAndItsZone() {
+        String plain = "CREATE TABLE events (id INT PRIMARY KEY, at TIMESTAMP)";
+        String kept = plain + """
+                 WITH (retention = '1 day', retention_column = at);
+                CREATE TABLE gone (k INT PRIMARY KEY, n BIGINT) ON EXPIRY ADD SELECT 1, count(*) FROM events GROUP BY 1;
+                CREATE VIEW other AS SELECT 1;""";
+        Selector selector = between(plain, kept);
+
+        assertThat(selector.pick(List.of("events"), List.of()))
+                .extracting(DefinitionEdit::name)
+                .containsExactly("events", "gone");
+        assertThatThrownBy(() -> selector.pick(List.of(), List.of("gone")))
+                .hasMessageContaining("changes events, and leaves out the change of its totals gone");
+
+        Selector inTokyo = between(plain, "SET timezone = 'Asia/Tokyo';" + kept);
+        assertThatThrownBy(() -> inTokyo.pick(List.of("events"), List.of())).hasMessageContaining("time zone");
+        assertThat(inTokyo.pick(List.of("other"), List.of())).hasSize(1);
+    }
+
+    private static Selector between(String base, String folder) {
+        List<SourceFile> files = List.of(new SourceFile("g.sql", folder));
+        return new Selector(
+                new GraphInput(Path.of(""), files),
+                new GraphText(files),
+                GraphText.editsBetween(List.of(new SourceFile("g.sql", base)), files));
+    }
+
+    @Test
     void aGrantComesAndGoesWithItsView() {
         String views = "CREATE VIEW a AS SELECT 1; CREATE VIEW b AS SELECT 2;";
         var before = new GraphText(List.of(new SourceFile("g.sql", views + "GRANT SELECT ON a TO x")));

@@ -39,6 +39,14 @@ public record DeclarationPlanning(LeaderTerm term) {
         }
         Declarations after = live.with(edits);
         requireValidSources(live, after);
+        term.sources()
+                .obstacleToExpiry(
+                        after.sources(),
+                        journal.live().catalog(),
+                        bare.plan().next().catalog())
+                .ifPresent(why -> {
+                    throw new Refusal("Nothing was changed: %s.".formatted(why));
+                });
         new SinkEffects(live.sinks(), journal.live(), bare.plan()).check(after.sinks());
         PlannedChange planned =
                 edits.isEmpty() ? bare : bare.declaring(edits, planFor(bare, journal, request), journal.live());
@@ -50,8 +58,8 @@ public record DeclarationPlanning(LeaderTerm term) {
     }
 
     /**
-     * Why a migration that is ready must not swap, in words that complete "as ...". Since it was planned, a restore may have brought
-     * sources, or a sink may have been declared at feature level 4.
+     * Why a migration that is ready must not swap, in words that complete "as ...". Since it was planned, another change or a restore may have brought
+     * sources, rows may have expired, or a sink may have been declared at feature level 4.
      */
     Optional<String> obstacleTo(RunningMigration ready, Journal journal) {
         if (ready.isUndoing()) {
@@ -66,7 +74,12 @@ public record DeclarationPlanning(LeaderTerm term) {
         }
         return SinkEffects.of(ready, sinksLeftAloneBy(ready.declarationEdits()), journal.live())
                 .obstacle()
-                .map(why -> "the " + why);
+                .map(why -> "the " + why)
+                .or(() -> term.sources()
+                        .obstacleToExpiry(
+                                live().with(ready.declarationEdits()).sources(),
+                                journal.live().catalog(),
+                                ready.rebase().tablesOver(journal.live().catalog())));
     }
 
     Map<String, SinkSpec> sinksLeftAloneBy(List<DeclarationEdit> edits) {

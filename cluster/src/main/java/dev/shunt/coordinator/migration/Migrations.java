@@ -31,6 +31,7 @@ import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 
 /** Swaps each migration in once the journal says that it is ready, and lets people watch, cancel and promote them. */
 public final class Migrations {
@@ -306,11 +307,15 @@ public final class Migrations {
         List<SourceOffset> sources = term.sources()
                 .prepareSwap(
                         ready.declarationEdits(), term.state().journal().live().catalog(), tablesAfter(ready));
+        Optional<SourceOffset> frontiers = term.sources()
+                .carryFrontiersTo(
+                        ready.rebase().tablesOver(term.state().journal().live().catalog()));
         var swap = new Step.Swap(
                 ready.migration().id(),
                 term.loop().wallMillis(),
                 merge.text(),
-                Optional.of(sources).filter(all -> !all.isEmpty()),
+                Optional.of(Stream.concat(sources.stream(), frontiers.stream()).toList())
+                        .filter(all -> !all.isEmpty()),
                 timelines.untilTheSwap(ready.migration().id()));
         return new OlderNodes(term).wouldMisapply(swap, ready.declarationEdits())
                 ? new Step.RollBack(swap.migration(), OlderNodes.CANNOT_TELL_A_SOURCE, swap.atMillis())

@@ -5,6 +5,8 @@ import dev.shunt.admin.Declarations;
 import dev.shunt.admin.Expectation;
 import dev.shunt.admin.MigrationApi.PlanRequest;
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.algebra.Expiry;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.change.ChangeClass;
 import dev.shunt.change.Edits;
 import dev.shunt.change.MigrationReport;
@@ -16,6 +18,7 @@ import dev.shunt.ledger.MigrationHistory;
 import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.ledger.Submission;
 import dev.shunt.planner.GraphVersion;
+import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.DefinitionEdit;
 import java.util.Collection;
 import java.util.HashSet;
@@ -27,7 +30,7 @@ import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
- * The part of a change that goes live ahead of it, as a migration of its own: the tables that it gives to sources. It takes nothing
+ * The part of a change that goes live ahead of it, as a migration of its own: the tables that it gives to sources, with their totals. It takes nothing
  * away, so the live views and the tables that they read go on as they are. See {@link SourceCopies}.
  */
 record Preparation(PlannedChange planned, PlanRequest request, GraphVersion live, Declarations declared) {
@@ -40,6 +43,9 @@ record Preparation(PlannedChange planned, PlanRequest request, GraphVersion live
         } else if (!canGoAhead(table)) {
             return Optional.of(
                     "its name or definition changes too. Apply the table and its source first, and then the views");
+        } else if (!canExpireAhead(table)) {
+            return Optional.of("its rows would expire before the change of their totals or of the time zone."
+                    + " Apply the table, its source and that change first, and then the views");
         }
         String origin = wanted(source).tables().get(table);
         return keptTablesOf(source).entrySet().stream()
@@ -62,6 +68,32 @@ record Preparation(PlannedChange planned, PlanRequest request, GraphVersion live
                                         other.store().id().equals(then.store().id())));
     }
 
+    /** A new table's rows expire as soon as it is live, so it can go ahead only with its totals, and in its zone. */
+    private boolean canExpireAhead(String table) {
+        return expiryOfNew(table).isEmpty()
+                || (planned.edits().stream().noneMatch(edit -> edit.name().equals(Definition.TimeZone.NAME))
+                        && totalsOfNew(table).allMatch(totals -> isNew(totals) && canGoAhead(totals)));
+    }
+
+    private boolean isNew(String table) {
+        return !live.catalog().relations().containsKey(table);
+    }
+
+    private Optional<Expiry> expiryOfNew(String table) {
+        return planned.plan()
+                .next()
+                .catalog()
+                .table(table)
+                .filter(_ -> isNew(table))
+                .flatMap(TableDefinition::expiry);
+    }
+
+    private Stream<String> totalsOfNew(String table) {
+        return expiryOfNew(table).stream()
+                .flatMap(expiry -> expiry.rollups().stream())
+                .map(Expiry.Rollup::table);
+    }
+
     PlanRequest requestFor(Collection<String> sources) {
         var specs = new TreeMap<>(declared.sources());
         var tables = new HashSet<String>();
@@ -69,6 +101,7 @@ record Preparation(PlannedChange planned, PlanRequest request, GraphVersion live
             SourceSpec spec = withAddedTables(source);
             specs.put(source, spec);
             tables.addAll(spec.tables().keySet());
+            spec.tables().keySet().stream().flatMap(this::totalsOfNew).forEach(tables::add);
             spec.rejects().ifPresent(tables::add);
         }
         List<DefinitionEdit> created = planned.edits().stream()

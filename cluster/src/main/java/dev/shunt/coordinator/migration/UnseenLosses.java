@@ -6,10 +6,12 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.ledger.QueuedMigration;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.tables.PeriodChanges;
+import dev.shunt.planner.tables.TotalsChanges;
 import dev.shunt.sql.text.GraphText;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /**
  * Keeps a queued migration from dropping data that came while it waited. {@code --allow-data-loss} was given for the tables
@@ -20,8 +22,12 @@ final class UnseenLosses {
 
     /** Why the request must not go from the live version to the next; empty if it may. */
     static Optional<String> of(QueuedMigration entry, GraphVersion live, GraphVersion next) {
-        List<Catalog.Writable> losing = live.catalog().tables().values().stream()
-                .filter(table -> !ClockTables.has(table.definition().name()) && losesData(table, next))
+        List<Catalog.Writable> losing = Stream.concat(
+                        live.catalog().tables().values().stream()
+                                .filter(table ->
+                                        !ClockTables.has(table.definition().name()) && losesData(table, next)),
+                        TotalsChanges.between(live.catalog(), next.catalog()).stream()
+                                .map(TotalsChanges.Loss::totals))
                 .toList();
         if (losing.isEmpty()) {
             return Optional.empty();

@@ -40,6 +40,10 @@ public final class CutOver {
                         .collect(Collectors.toSet());
     }
 
+    public Set<StoreId> tables() {
+        return tables;
+    }
+
     /** No large load may begin then, or one after another could keep it from ending. */
     public boolean isUnderWay() {
         return !tables.isEmpty();

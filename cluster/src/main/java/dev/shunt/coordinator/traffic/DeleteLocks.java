@@ -1,8 +1,10 @@
 package dev.shunt.coordinator.traffic;
 
+import dev.shunt.admin.HeldRows;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.Database.Outcome;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.loop.Futures;
 import dev.shunt.protocol.Deletions;
 import dev.shunt.protocol.KeyBounds;
@@ -15,6 +17,7 @@ import dev.shunt.value.SqlException;
 import dev.shunt.value.SqlState;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.LongStream;
@@ -84,6 +87,12 @@ public final class DeleteLocks {
                             }
                         },
                         term.loop());
+    }
+
+    /** Safe from any thread. */
+    public CompletableFuture<HeldRows> heldAmong(Set<StoreId> tables) {
+        return CompletableFuture.supplyAsync(
+                () -> new HeldRows(term.cutOver().tables(), table.keysHeldAmong(tables)::contains), term.loop());
     }
 
     private static WriteResult.Reason reasonOf(Throwable failure) {

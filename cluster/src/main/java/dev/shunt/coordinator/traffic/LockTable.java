@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.traffic;
 
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.protocol.KeyBounds;
 import dev.shunt.protocol.KeysWritten;
 import dev.shunt.protocol.WritePart;
@@ -182,6 +183,16 @@ final class LockTable {
         waiting.removeAll(withdrawn);
         withdrawn.forEach(request -> request.granted.complete(null));
         return !withdrawn.isEmpty();
+    }
+
+    /** A copy of the hashes that are held by whoever holds some of these tables' keys. */
+    LongSet keysHeldAmong(Set<StoreId> tables) {
+        var hashes = new LongOpenHashSet();
+        held.values().stream()
+                .filter(locks ->
+                        locks.keys.bounds.stream().map(KeyBounds::table).anyMatch(tables::contains))
+                .forEach(locks -> hashes.addAll(locks.keys.hashes));
+        return hashes;
     }
 
     void learnOpenTransactions(Predicate<WritePart.Id> open) {

@@ -134,6 +134,13 @@ public final class WriteIntake {
         if (refusal.isPresent()) {
             return CompletableFuture.failedFuture(new SqlException(SqlState.FEATURE_NOT_SUPPORTED, refusal.get()));
         }
+        if (part.totalBytes() > term.limits().backlogBytes()) {
+            // It would wait for room that cannot come, and all others behind it.
+            return CompletableFuture.failedFuture(new SqlException(
+                    SqlState.LIMIT_EXCEEDED,
+                    "the write takes %d bytes, and the coordinator's heap has room for %d; commit in smaller parts"
+                            .formatted(part.totalBytes(), term.limits().backlogBytes())));
+        }
         // After a failover a gateway starts again from the first piece, and its room is still reserved.
         boolean admitted = part.index() > 0
                 || (part.commitIf().isEmpty()

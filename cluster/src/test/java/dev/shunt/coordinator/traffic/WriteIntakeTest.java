@@ -53,6 +53,24 @@ class WriteIntakeTest {
     }
 
     @Test
+    void aWriteThatIsLargerThanTheBacklogIsRefusedAndDoesNotWait() {
+        var shape = new ClusterShape(List.of(new Peer(new NodeId(0), "host", "founder", 1)), 1);
+        Ledger ledger = new CoordinatorService(null).ledger();
+        var limits = new Limits(1_000, 1_000, 1_000);
+        var term = new LeaderTerm(
+                1,
+                new Surroundings(loop, null, null, ledger, shape, limits, null, null, null, null, null, null),
+                () -> {});
+        var part = new WritePart(
+                new WritePart.Id(1, 1), 1, 0, limits.backlogBytes() + 1, ChangeBlock.EMPTY, Optional.empty());
+
+        assertThat(new WriteIntake(term, null, null, null, null)
+                        .submit(part, () -> true)
+                        .exceptionNow())
+                .hasMessageContaining("commit in smaller parts");
+    }
+
+    @Test
     void aTermThatHasEndedWithholdsNoAnswer() {
         Ledger ledger = new CoordinatorService(null).ledger();
         var limits = new Limits(1, 1, 1, 1, 10, 100);

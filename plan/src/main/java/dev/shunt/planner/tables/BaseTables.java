@@ -72,6 +72,7 @@ public final class BaseTables {
             }
             note(name, Action.DROP, "its rows are freed after the swap");
         }
+        TotalsChanges.permit(catalog, new Catalog(tables, Map.of()), allowDataLoss);
     }
 
     public Map<String, Writable> tables() {

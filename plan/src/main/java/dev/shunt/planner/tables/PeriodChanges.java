@@ -20,7 +20,7 @@ import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** Tells what a change of a table's retention loses. */
+/** Tells which rows a change of a table's retention loses. {@link TotalsChanges} tells what its totals do. */
 public final class PeriodChanges {
     private PeriodChanges() {}
 
@@ -33,11 +33,9 @@ public final class PeriodChanges {
                 return Optional.of("Giving %s a retention".formatted(name));
             } else if (!isSameTime(before, after)) {
                 return Optional.of("Expiring the rows of %s by another column or time zone".formatted(name));
-            } else if (next.mayBeShorterThan(earlier.get())) {
-                return Optional.of("Shortening the retention of %s".formatted(name));
             }
-            return Optional.of("No longer adding the expiring rows of %s to their totals".formatted(name))
-                    .filter(_ -> next.rollups().size() < earlier.get().rollups().size());
+            return Optional.of("Shortening the retention of %s".formatted(name))
+                    .filter(_ -> next.mayBeShorterThan(earlier.get()));
         });
     }
 
@@ -61,11 +59,8 @@ public final class PeriodChanges {
                     before.flatMap(old -> old.definition().expiry()).ifPresent(earlier -> {
                         List<String> lacking = Stream.concat(
                                         views.stream().filter(view -> isNewOrOther(view, live, next)),
-                                        expiry.rollups().stream()
-                                                .filter(rollup -> earlier.rollups().stream()
-                                                        .noneMatch(old ->
-                                                                old.table().equals(rollup.table())))
-                                                .map(Expiry.Rollup::table))
+                                        TotalsChanges.addedTo(before.get(), table, live.catalog(), next.catalog())
+                                                .stream())
                                 .toList();
                         if (!lacking.isEmpty()) {
                             sentences.add("%s cannot have the rows of %s that have expired, which keeps them for %s%s."
@@ -79,6 +74,8 @@ public final class PeriodChanges {
                         }
                     });
                 }));
+        TotalsChanges.between(live.catalog(), next.catalog())
+                .forEach(loss -> sentences.add("%s loses data: %s.".formatted(loss.change(), loss.effect())));
         return sentences;
     }
 
@@ -128,12 +125,9 @@ public final class PeriodChanges {
     private static boolean isSameTime(Writable before, Writable after) {
         ColumnDefinition old = timeOf(before.definition());
         ColumnDefinition next = timeOf(after.definition());
-        boolean isSameColumn = before.store().id().equals(after.store().id())
-                ? firstSlotOf(old, before).equals(firstSlotOf(next, after))
-                : old.name().equals(next.name());
         boolean areInstants =
                 old.type().kind() == Type.Kind.TIMESTAMPTZ && next.type().kind() == Type.Kind.TIMESTAMPTZ;
-        return isSameColumn
+        return hasSameColumn(before, after)
                 && old.type().kind() == next.type().kind()
                 && (areInstants
                         || before.definition()
@@ -142,11 +136,28 @@ public final class PeriodChanges {
                                 .equals(after.definition().expiry().map(Expiry::zone)));
     }
 
-    private static List<Integer> firstSlotOf(ColumnDefinition column, Writable table) {
-        return table.namesByFirstSlot().entrySet().stream()
-                .filter(slot -> slot.getValue().equals(column.name()))
-                .map(Map.Entry::getKey)
-                .toList();
+    /** For two versions of a table that both have a retention: whether its rows expire by the same column, whatever its name and type. */
+    public static boolean hasSameColumn(Writable before, Writable after) {
+        return columnIn(
+                        after,
+                        before,
+                        before.definition().expiry().orElseThrow().column())
+                == after.definition().expiry().orElseThrow().column();
+    }
+
+    /** Where one version of a table has this column of another, or -1. A column keeps its first slot, or if the table is copied, its name. */
+    static int columnIn(Writable version, Writable other, int column) {
+        String name = other.definition().columns().get(column).name();
+        Optional<String> there = version.store().id().equals(other.store().id())
+                ? other.namesByFirstSlot().entrySet().stream()
+                        .filter(slot -> slot.getValue().equals(name))
+                        .findFirst()
+                        .map(slot -> version.namesByFirstSlot().get(slot.getKey()))
+                : Optional.of(name);
+        return there.map(version.definition().columns().stream()
+                        .map(ColumnDefinition::name)
+                        .toList()::indexOf)
+                .orElse(-1);
     }
 
     private static ColumnDefinition timeOf(TableDefinition table) {

@@ -86,13 +86,17 @@ public final class Register {
 
     /** By name, without those that have been removed. It asks the ledger once. */
     public Map<String, SourceRecord> records() {
+        Map<String, SourceRecord> records = withRemoved();
+        records.values().removeIf(SourceRecord::removed);
+        return records;
+    }
+
+    /** The same, with them. */
+    public Map<String, SourceRecord> withRemoved() {
         var records = new TreeMap<String, SourceRecord>();
         for (SourceOffset sourceOffset : sourceOffsets.get()) {
             if (!sourceOffset.name().equals(ExpiryState.NAME)) {
-                entryOf(sourceOffset)
-                        .record()
-                        .filter(record -> !record.removed())
-                        .ifPresent(record -> records.put(sourceOffset.name(), record));
+                entryOf(sourceOffset).record().ifPresent(record -> records.put(sourceOffset.name(), record));
             }
         }
         return records;
