@@ -10,7 +10,7 @@ That is three stores of the facts' size, in six stages. Cohorts and users by cou
 |---|---|
 | Rewrite the normal form, as `GroupsBeforeJoin` does where the groups are stored already | The groups' identity would depend on their aggregates. Adding `max(used_at)` would then build the view anew, and all below it. Not built |
 | Let a ranking be the root of lookups | Spares the index, but not the referrers, which would hold its text key. Not built |
-| **Move the facts to the key that they look up,** if a window spreads them by it anyway | Built. One store where there were four. It serves views that show the joined rows |
+| **Move the facts to the key that they look up,** if a window spreads them by it anyway | Built. One store where there were four. It serves views that show the joined rows, and only where [all lookups go by that key](bugs/ranked-facts-keyed-by-a-dimension.md) |
 | **Feed the same accumulators from groups of the facts** | Built: `GroupedFacts`. Each accumulator holds what it held, so only its edge differs |
 
 The facts are grouped by all that the join, the filter and the keys read of them. If each joined row is then one of the values that a `DISTINCT` counts, those need no groups of their own.

@@ -42,16 +42,9 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
                 .distinct()
                 .toList();
         List<Term> key = ownKey(root, given)
-                .map(even -> first.stream()
-                        .map(step -> step.key().stream().map(Binding::given).toList())
-                        .filter(foreign ->
-                                Set.copyOf(foreign).size() == foreign.size() && blueprint.moves(root, foreign, even))
-                        .findFirst()
-                        .orElse(even))
+                .filter(even -> first.isEmpty() || !allGoBy(given, first) || !blueprint.moves(root, given, even))
                 .orElse(given);
-        boolean hasOneKey = first.stream()
-                .allMatch(
-                        step -> step.key().stream().map(Binding::given).toList().equals(key));
+        boolean hasOneKey = allGoBy(key, first);
         boolean moves = hasOneKey
                 && !key.isEmpty()
                 && root.atom() instanceof Atom.Table table
@@ -78,6 +71,12 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
                                 term -> term, term -> new Port(Port.LEFT, stored.indexOf(term)).read(term.type()))));
     }
 
+    private static boolean allGoBy(List<Term> key, List<Step> lookups) {
+        return lookups.stream()
+                .allMatch(
+                        step -> step.key().stream().map(Binding::given).toList().equals(key));
+    }
+
     static boolean isScanned(Instance instance) {
         return Snowflake.isStored(instance)
                 || (instance.atom() instanceof Atom.Union union
@@ -89,7 +88,8 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
 
     /**
      * Ranked rows may be as many as the facts, and are then spread evenly by their own key. They go to what they look up only
-     * if that is no less even than their partitions, or than those of a window over them.
+     * if that is no less even than their partitions, or than those of a window over them, and if they look up by no other key.
+     * Referrers lead from that to the key that spreads the facts, and so one changed row would read all facts of a busy one.
      */
     private static Optional<List<Term>> ownKey(Instance root, List<Term> given) {
         return root.atom() instanceof Atom.Ranked ranked
