@@ -2,7 +2,9 @@ package dev.shunt.value;
 
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.function.Function;
 import java.util.stream.Stream;
 
@@ -70,6 +72,35 @@ public record ArrayValue(List<Object> elements) implements Datum {
     @Override
     public void writeKey(ByteWriter out) {
         elements.forEach(element -> KeyCodec.write(out, element));
+    }
+
+    /** As their keys compare. Two long arrays often differ in one element, and only that is encoded. */
+    @Override
+    public int compareWith(Datum other) {
+        List<Object> others = ((ArrayValue) other).elements;
+        if (elements instanceof PackedList own
+                && others instanceof PackedList its
+                && Arrays.equals(own.bytes(), its.bytes())) {
+            return 0;
+        }
+        Iterator<Object> left = elements.iterator();
+        Iterator<Object> right = others.iterator();
+        while (left.hasNext() && right.hasNext()) {
+            int order = compare(left.next(), right.next());
+            if (order != 0) {
+                return order;
+            }
+        }
+        return Boolean.compare(left.hasNext(), right.hasNext());
+    }
+
+    private static int compare(Object one, Object other) {
+        if (one instanceof ArrayValue array && other instanceof ArrayValue otherArray) {
+            return array.compareWith(otherArray);
+        }
+        return Objects.equals(one, other)
+                ? 0
+                : Arrays.compareUnsigned(KeyCodec.encode(new Object[] {one}), KeyCodec.encode(new Object[] {other}));
     }
 
     /** Unlike a list's own text, this differs for arrays that differ. The planner tells constants apart by it. */

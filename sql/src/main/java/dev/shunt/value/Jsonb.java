@@ -25,6 +25,8 @@ public final class Jsonb implements Datum {
     private static final int ARRAY = 7;
     private static final int OBJECT = 8;
 
+    private static final int BYTES_OF_AN_EMPTY_ARRAY = new Jsonb(List.of()).storedLength();
+
     private static final Comparator<String> SHORTER_FIRST =
             Comparator.<String>comparingInt(Jsonb::bytesOf).thenComparing(Values::compare);
 
@@ -164,12 +166,29 @@ public final class Jsonb implements Datum {
 
     @Override
     public void writeKey(ByteWriter out) {
-        Object node = node();
-        if (List.of().equals(node)) {
+        if (held instanceof Packed<?> packed && packed.bytes().length > BYTES_OF_AN_EMPTY_ARRAY) {
+            writeKeyOfStored(out, packed.bytes());
+        } else if (List.of().equals(node())) {
             out.writeByte(WHOLE_AND_EMPTY);
         } else {
-            writeNode(out, node, KeyCodec::write);
+            writeNode(out, node(), KeyCodec::write);
         }
+    }
+
+    /** Unpacks nothing. The two forms have the same tags, and differ only in the scalars between those. */
+    private static void writeKeyOfStored(ByteWriter out, byte[] stored) {
+        int[] copied = {0};
+        walkStored(
+                new ByteReader(stored),
+                in -> {
+                    out.writeBytes(stored, copied[0], in.position() - copied[0]);
+                    Object scalar = RowCodec.read(in);
+                    KeyCodec.write(out, scalar);
+                    copied[0] = in.position();
+                    return scalar;
+                },
+                _ -> {});
+        out.writeBytes(stored, copied[0], stored.length - copied[0]);
     }
 
     @Override

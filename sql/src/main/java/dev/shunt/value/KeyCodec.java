@@ -279,14 +279,16 @@ public final class KeyCodec {
     }
 
     private static void writeEscaped(ByteWriter out, byte[] bytes) {
-        for (byte next : bytes) {
-            if (next == END_OF_TEXT || next == ESCAPE) {
+        int plain = 0;
+        for (int at = 0; at < bytes.length; at++) {
+            if (bytes[at] == END_OF_TEXT || bytes[at] == ESCAPE) {
+                out.writeBytes(bytes, plain, at - plain);
                 out.writeByte(ESCAPE);
-                out.writeByte(next + 1);
-            } else {
-                out.writeByte(next);
+                out.writeByte(bytes[at] + 1);
+                plain = at + 1;
             }
         }
+        out.writeBytes(bytes, plain, bytes.length - plain);
     }
 
     private static ByteReader readEscaped(ByteReader in, int mask) {

@@ -71,6 +71,25 @@ class CodecsTest {
         }
     }
 
+    /** Values that have been stored stay in their bytes if they are long, or are JSON. */
+    @ParameterizedTest
+    @MethodSource("kinds")
+    void soDoStoredValuesAndLongArraysOfThem(Kind kind) {
+        for (int i = 0; i < 300; i++) {
+            List<Object> start = Stream.generate(() -> value(kind)).limit(60).toList();
+            Object[] arrays = Stream.generate(() -> ArrayValue.of(Stream.concat(
+                            start.stream(), Stream.generate(() -> value(kind)).limit(random.nextInt(3)))))
+                    .limit(2)
+                    .toArray();
+            Object[] stored = RowCodec.decode(RowCodec.encode(arrays));
+            int byKeys =
+                    Arrays.compareUnsigned(KeyCodec.encode(List.of(arrays[0])), KeyCodec.encode(List.of(arrays[1])));
+
+            assertThat(KeyCodec.encode(stored)).isEqualTo(KeyCodec.encode(arrays));
+            assertThat(Integer.signum(Values.compare(stored[0], stored[1]))).isEqualTo(Integer.signum(byKeys));
+        }
+    }
+
     @ParameterizedTest
     @MethodSource("kinds")
     void keysComeBackCanonical(Kind kind) {

@@ -1,5 +1,6 @@
 package dev.shunt.value.vector;
 
+import dev.shunt.value.ArrayValue;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.LongForm;
@@ -7,7 +8,7 @@ import dev.shunt.value.Uuid;
 import dev.shunt.value.Values;
 import java.util.Arrays;
 
-/** Compares values as their bytes in {@link KeyCodec} would compare: ascending, with NULL last. Longs and text are not encoded. */
+/** Compares values as their bytes in {@link KeyCodec} would compare: ascending, with NULL last. Longs, text and arrays are not encoded. */
 public final class KeyOrder {
     private KeyOrder() {}
 
@@ -43,9 +44,11 @@ public final class KeyOrder {
         if (left instanceof String text && other instanceof String otherText) {
             return text.equals(otherText) ? 0 : Values.compare(text, otherText);
         }
-
         if (left instanceof Uuid uuid && other instanceof Uuid otherUuid) {
             return uuid.compareWith(otherUuid);
+        }
+        if (left instanceof ArrayValue array && other instanceof ArrayValue otherArray) {
+            return array.compareWith(otherArray);
         }
         var both = new ByteWriter(32);
         KeyCodec.write(both, left);
