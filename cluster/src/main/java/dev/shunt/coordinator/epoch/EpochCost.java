@@ -12,9 +12,10 @@ import java.util.Optional;
  * @param workSeconds its processor time on the busier of the ordinary nodes. The write window leaves room for cores that are four times
  *     slower, which must not be asked again of a node that is slow already. So waiting for cores or a disk counts by half, and the busiest
  *     quarter of the nodes by less
+ * @param ownSeconds its time on the busiest node, had that never waited for a core or a disk
  * @param measured false below feature level 6, where both are guessed from the clock
  */
-record EpochCost(double seconds, double busySeconds, double workSeconds, boolean measured) {
+record EpochCost(double seconds, double busySeconds, double workSeconds, double ownSeconds, boolean measured) {
     /** Any more is taken for the cost of rows that no node measures, such as their time on a slow link. */
     private static final double LONGEST_BARRIERS_SECONDS = 4;
 
@@ -30,7 +31,7 @@ record EpochCost(double seconds, double busySeconds, double workSeconds, boolean
         double seconds = seconds(took);
         if (byNode.stream().anyMatch(Optional::isEmpty)) {
             double rest = rest(seconds, BARRIER_SECONDS_A_NODE * Math.min(byNode.size(), MOST_NODES_COUNTED));
-            return new EpochCost(seconds, rest, rest, false);
+            return new EpochCost(seconds, rest, rest, rest, false);
         }
         double unexplained = Math.max(0, seconds - LONGEST_BARRIERS_SECONDS);
         List<EpochWork> nodes = byNode.stream().map(Optional::orElseThrow).toList();
@@ -46,6 +47,10 @@ record EpochCost(double seconds, double busySeconds, double workSeconds, boolean
                 seconds,
                 Math.max(unexplained, busy),
                 Math.max(unexplained, Math.max(ordinary, busy / ROOM_FOR_THE_BUSIEST)),
+                nodes.stream()
+                        .mapToDouble(node -> seconds(node.processor()))
+                        .max()
+                        .orElse(0),
                 true);
     }
 
@@ -55,6 +60,7 @@ record EpochCost(double seconds, double busySeconds, double workSeconds, boolean
                 rest(seconds, otherSeconds),
                 rest(busySeconds, otherSeconds),
                 rest(workSeconds, otherSeconds),
+                rest(ownSeconds, otherSeconds),
                 measured);
     }
 

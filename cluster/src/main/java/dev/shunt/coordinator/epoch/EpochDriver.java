@@ -206,7 +206,10 @@ final class EpochDriver {
 
     void review(boolean urgent) {
         checkpoints.tellWindowWhetherAnyIsPossible();
-        epochStartedAt.ifPresent(at -> window.epochHasCost(costSoFar(term.loop().since(at))));
+        epochStartedAt.map(at -> costSoFar(term.loop().since(at))).ifPresent(cost -> {
+            window.epochHasCost(cost);
+            failures.epochHasCost(cost);
+        });
         if (caughtUp) {
             loadFeed.review(point);
         }
@@ -384,14 +387,16 @@ final class EpochDriver {
         Duration startedAt = term.loop().now();
         epochStartedAt = Optional.of(startedAt);
         epoch = epoch.next();
-        failures.epochStarted(
-                point,
-                work.writes(),
-                missing.stream().map(MigrationBuild::migration).toList());
         loadFeed.taken(work.writes());
         Optional<Supplier<byte[]>> dataflow =
                 unsent || !twins.equals(work.twins()) ? Optional.of(dataflows.send(work.dataflow())) : Optional.empty();
         window.epochStarted(work.writes().end(), dataflow.isPresent());
+        Optional<Duration> allowance = failures.epochStarted(
+                point,
+                work.writes(),
+                missing.stream().map(MigrationBuild::migration).toList(),
+                forecastOf(work.writes()),
+                !caughtUp);
         unsent = false;
         twins = work.twins();
         served = heldBy(work.journal());
@@ -400,7 +405,16 @@ final class EpochDriver {
             EpochCost cost =
                     EpochCost.of(took, reports.stream().map(EpochReport::work).toList());
             epochStartedAt = Optional.empty();
+            failures.epochHasCost(cost);
             if (reports.getFirst().aborted().isPresent()) {
+                LOG.info(
+                        "{} was aborted after {} ms ({} of its own, {} allowed), at point {}: {}",
+                        epoch,
+                        took.toMillis(),
+                        Math.round(1000 * cost.ownSeconds()),
+                        allowance.map(time -> Long.toString(time.toMillis())).orElse("any"),
+                        point.position(),
+                        failureIn(reports));
                 aborted(work, took, reports);
                 return;
             }
@@ -419,7 +433,7 @@ final class EpochDriver {
             finish(work, reports);
         };
         FileCopies copies = roster.files();
-        WorkLimit limit = limitOf(work.writes());
+        WorkLimit limit = limitOf(work.writes(), allowance);
         workers.prepare(
                 () -> EpochInput.of(
                         dataflow, work.writes(), workers.generation().leaders(), copies),
@@ -437,12 +451,15 @@ final class EpochDriver {
                         done));
     }
 
-    private WorkLimit limitOf(Stretch writes) {
+    private WriteWindow.Forecast forecastOf(Stretch writes) {
         CommitPoint end =
                 writes.endsTransaction() ? writes.end() : term.ledger().committed();
-        WorkLimit limit = WorkLimit.of(writes.rows(), term.limits().fanOutEntries())
-                .allowing(failures.allowances()
-                        .grant(window.untriedBetween(point, end, term.loop().now()), writes.end(), !caughtUp));
+        return window.forecast(point, end, writes.rows(), term.loop().now());
+    }
+
+    private WorkLimit limitOf(Stretch writes, Optional<Duration> allowance) {
+        WorkLimit limit =
+                WorkLimit.of(writes.rows(), term.limits().fanOutEntries()).allowing(allowance);
         // An abort takes back writes, and not the dataflow. Twins that this epoch drops would be forked again with a
         // part of their load.
         boolean dropsTwins = writes.load().isEmpty() && term.ledger().isWithinLargeLoad(point);
@@ -492,11 +509,6 @@ final class EpochDriver {
 
     /** The epoch counts as one without writes that is not published. The next waits until the log has the remedy. */
     private void aborted(Ledger.Work work, Duration took, List<EpochReport> reports) {
-        EpochFailure failure = reports.stream()
-                .flatMap(report -> report.failure().stream())
-                .reduce(EpochFailure::and)
-                .orElseThrow();
-        LOG.info("{} was aborted after {} ms, at point {}: {}", epoch, took.toMillis(), point.position(), failure);
         window.takeBackTo(point);
         pace.meter().skipEpoch(term.loop().now());
         countWork(took, true, false, reports);
@@ -504,8 +516,15 @@ final class EpochDriver {
         trackBuilds(reports, _ -> false, List.of());
         var abort = new Step.Abort(epoch.generation(), point);
         workers.await(
-                failures.epochAborted(failure, new EpochFailureHandler.Aborted(abort, this::unfinish)),
+                failures.epochAborted(failureIn(reports), new EpochFailureHandler.Aborted(abort, this::unfinish)),
                 () -> busy = false);
+    }
+
+    private static EpochFailure failureIn(List<EpochReport> reports) {
+        return reports.stream()
+                .flatMap(report -> report.failure().stream())
+                .reduce(EpochFailure::and)
+                .orElseThrow();
     }
 
     /** A build that was found complete is followed anew from the next epoch on, as a new generation would. */

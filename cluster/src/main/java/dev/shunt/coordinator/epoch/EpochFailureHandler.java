@@ -5,6 +5,7 @@ import dev.shunt.change.TableChange;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.SetAside;
+import dev.shunt.dataflow.Dataflow;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.ledger.Journal;
@@ -69,11 +70,12 @@ final class EpochFailureHandler {
 
     private static final int GENERATIONS_OF_AN_UNSEEN_STALL = 15;
 
-    /** A slice has part of a transaction that is too large for one epoch. {@code missedBy} has the migrations that did not take its writes. */
+    /** A slice has part of a transaction that is too large for one epoch. {@code missedBy} has the migrations that did not take its writes, and {@code sizes} those of its transactions that are known. */
     private record Epoch(
             CommitPoint from,
             CommitPoint to,
             List<Portion> writes,
+            List<WriteSize> sizes,
             List<Long> missedBy,
             long rowsWritten,
             boolean isSlice,
@@ -123,10 +125,6 @@ final class EpochFailureHandler {
                 : CommitPoint.START;
     }
 
-    Allowances allowances() {
-        return allowances;
-    }
-
     SortedMap<Long, String> awaitingPlan() {
         return new TreeMap<>(awaitingPlan);
     }
@@ -135,19 +133,28 @@ final class EpochFailureHandler {
         awaitingPlan.remove(migration);
     }
 
-    void epochStarted(CommitPoint from, Stretch writes, List<Long> missedBy) {
+    /** Gives the time that it may take. */
+    Optional<Duration> epochStarted(
+            CommitPoint from, Stretch writes, List<Long> missedBy, WriteWindow.Forecast forecast, boolean isReplay) {
         running = Optional.of(new Epoch(
                 from,
                 writes.end(),
                 writes.portions(),
+                forecast.transactions(),
                 missedBy,
                 writes.rows(),
                 withinTransaction || !writes.endsTransaction(),
                 withinTransaction));
         withinTransaction = !writes.endsTransaction();
+        return allowances.grant(from, writes, forecast, isReplay);
+    }
+
+    void epochHasCost(EpochCost cost) {
+        allowances.epochHasCost(cost);
     }
 
     void epochEnded() {
+        running.filter(_ -> allowances.isSpent()).ifPresent(epoch -> splits.joinAfter(epoch.to));
         running = Optional.empty();
         splits.forgetUpTo(term.state().checkpoint().point());
         if (generationsSincePublication() == 0) {
@@ -227,15 +234,30 @@ final class EpochFailureHandler {
                     ? blame(stopping(stores, SetAside.Cause.HEAVY_WRITE, why))
                     : cannotGoOn(stores, SetAside.Cause.TOO_LARGE, why);
         }
-        Optional<Allowances.Allowance> usedUp = allowances.overran();
-        // Only stores that have run can be blamed, and there is no time for a third try.
-        List<StoreId> blamed = usedUp.filter(Allowances.Allowance::isLast)
-                .map(last -> Stream.concat(stores.stream(), storesBelow(last.tables()))
-                        .distinct()
-                        .toList())
-                .orElse(stores);
-        return overwhelmed(
-                blamed, epoch, usedUp.isEmpty() && failure.whyIndivisible().isEmpty(), aborted);
+        allowances.overran();
+        List<StoreId> tables = writtenTablesAbove(stores, epoch);
+        // Only stores that have run can be blamed, and there is no time for another try.
+        boolean isLast = allowances.isLastTry();
+        List<StoreId> blamed = isLast
+                ? Stream.concat(stores.stream(), storesBelow(tables)).distinct().toList()
+                : stores;
+        long innocent = epoch.sizes.stream()
+                .filter(size -> Collections.disjoint(size.rows().keySet(), tables))
+                .count();
+        boolean maySplit = !isLast
+                && allowances.hasTimeForParts()
+                && epoch.transactions() - innocent > 1
+                && failure.whyIndivisible().isEmpty();
+        return overwhelmed(blamed, epoch, maySplit, aborted);
+    }
+
+    private List<StoreId> writtenTablesAbove(List<StoreId> stores, Epoch epoch) {
+        List<Dataflow> dataflows = term.state().journal().possibleDataflows();
+        return Stream.concat(epoch.sizes.stream(), Stream.of(WriteSize.loggedIn(epoch.writes)))
+                .flatMap(size -> size.rows().keySet().stream())
+                .distinct()
+                .filter(table -> !Collections.disjoint(stores, Downstream.of(List.of(table), dataflows)))
+                .toList();
     }
 
     private Stream<StoreId> storesBelow(List<StoreId> tables) {
@@ -254,6 +276,9 @@ final class EpochFailureHandler {
                 .filter(current -> !current.progress().finished() || catchUps.isOutpaced(current))
                 .toList();
         boolean isSplit = !notBuiltBy(building, stores).isEmpty() && epoch.rowsWritten > 0 && maySplit && split(epoch);
+        if (!isSplit) {
+            allowances.blamed();
+        }
         var steps = new ArrayList<CompletableFuture<?>>();
         for (RunningMigration current : isSplit ? building : able) {
             aborted.ifPresent(

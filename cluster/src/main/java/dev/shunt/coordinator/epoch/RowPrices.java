@@ -30,7 +30,7 @@ final class RowPrices {
     /** Even an epoch of one row may cost this much, so only a dearer epoch raises the prices. */
     static final double FIXED_SECONDS = 0.1;
 
-    /** Fewer would not make an epoch much cheaper, so a price leaves room for this many unless the epochs are more than full. */
+    /** Fewer would not make an epoch much cheaper, so a price leaves room for this many unless the epochs are more than full: for one, if they are twice as long. */
     private static final long LEAST_ROWS = 1_000;
 
     private final long leastRows;
@@ -50,6 +50,14 @@ final class RowPrices {
                     known * price.seconds() + (table.getValue() - known) * Math.max(price.seconds(), UNKNOWN_SECONDS);
         }
         return seconds;
+    }
+
+    /** For how many of these rows a price has been measured. */
+    long pricedOf(Map<StoreId, Long> rows) {
+        return rows.entrySet().stream()
+                .mapToLong(table ->
+                        Math.min(table.getValue(), priceOf(table.getKey()).knownRows()))
+                .sum();
     }
 
     /** The most rows of the table that are known to cost no more than this. */
@@ -105,7 +113,8 @@ final class RowPrices {
         if (workSeconds <= expected) {
             return Math.max(Double.MIN_NORMAL, workSeconds / expected);
         }
-        double ofRows = Math.min(workSeconds, count * Math.max(workSeconds, WindowFill.EPOCH_SECONDS) / leastRows);
+        double room = Math.pow(leastRows, Math.clamp(2 - workSeconds / WindowFill.EPOCH_SECONDS, 0, 1));
+        double ofRows = Math.min(workSeconds, count * Math.max(workSeconds, WindowFill.EPOCH_SECONDS) / room);
         return workSeconds > FIXED_SECONDS ? Math.max(1, ofRows / expected) : 1;
     }
 

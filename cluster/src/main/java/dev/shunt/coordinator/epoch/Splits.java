@@ -2,6 +2,7 @@ package dev.shunt.coordinator.epoch;
 
 import dev.shunt.database.CommitPoint;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /** The stretches of the log that are run in short epochs, as they were too much for one. What lies between them is replayed whole. */
@@ -35,6 +36,20 @@ final class Splits {
     /** Whether the writes after this point are in one. */
     boolean contain(CommitPoint point) {
         return splits.stream().anyMatch(split -> split.contains(point));
+    }
+
+    /** The parts that are left after this point are run as one. */
+    void joinAfter(CommitPoint point) {
+        if (contain(point)) {
+            CommitPoint until = splits.stream()
+                    .filter(split -> split.contains(point))
+                    .map(Split::until)
+                    .max(Comparator.naturalOrder())
+                    .orElseThrow();
+            splits.replaceAll(
+                    split -> split.contains(point) ? new Split(split.from, point, split.transactionsEach) : split);
+            splits.add(new Split(point, until, until.position() - point.position()));
+        }
     }
 
     CommitPoint latestEndAfter(CommitPoint point, CommitPoint committed) {

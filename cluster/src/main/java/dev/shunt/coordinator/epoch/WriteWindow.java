@@ -29,6 +29,17 @@ public final class WriteWindow {
     private static final long FIRST_EPOCH_ROWS = 100_000;
     private static final long LEAST_EPOCH_ROWS = 5_000;
 
+    /**
+     * What is known of an epoch's writes before they are computed.
+     *
+     * @param end that of its last transaction, which may take further epochs
+     * @param transactions those that the window has. It lacks any that an earlier generation computed, or that the log has yet to answer for
+     * @param seconds their work, by the prices
+     * @param unpricedRows those of the epoch's rows for which no price has been measured
+     */
+    record Forecast(
+            CommitPoint end, List<WriteSize> transactions, double seconds, long unpricedRows, boolean isUntried) {}
+
     private record Write(CommitPoint point, WriteSize size) {}
 
     private final long mostEpochRows;
@@ -273,6 +284,19 @@ public final class WriteWindow {
     /** The tables of which one transaction, that ends between the two points, has more rows than are known to show in time. */
     List<StoreId> untriedBetween(CommitPoint from, CommitPoint to, Duration now) {
         return untried.tablesBetween(from, to, newest.covers(to) ? List.of() : onTheirWay, now);
+    }
+
+    /** For the epoch that has just started. */
+    Forecast forecast(CommitPoint from, CommitPoint to, long rows, Duration now) {
+        return new Forecast(
+                to,
+                running.stream()
+                        .filter(write -> !from.covers(write.point))
+                        .map(Write::size)
+                        .toList(),
+                prices.secondsFor(runningRows.byTable()),
+                Math.max(0, rows - prices.pricedOf(runningRows.byTable())),
+                !untriedBetween(from, to, now).isEmpty());
     }
 
     /** Where an epoch from this point should end: no write waits for an untried or a costly one behind it, nor in a replay for much younger ones. */

@@ -28,6 +28,15 @@ class SplitsTest {
         assertThat(endsOfEpochs()).startsWith(900L, 902L, 903L, 904L, 906L).endsWith(932L, 1_000L);
     }
 
+    @Test
+    void thePartsThatAreLeftCanBeJoined() {
+        splits.add(new CommitPoint(900), new CommitPoint(932));
+
+        splits.joinAfter(new CommitPoint(904));
+
+        assertThat(endsOfEpochs()).containsExactly(900L, 902L, 904L, 932L, 1_000L);
+    }
+
     private List<Long> endsOfEpochs() {
         var ends = new ArrayList<Long>();
         for (CommitPoint point = CommitPoint.START; !point.covers(END); ends.add(point.position())) {

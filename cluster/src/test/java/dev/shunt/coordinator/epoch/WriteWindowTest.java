@@ -105,6 +105,21 @@ class WriteWindowTest {
         assertThat(window.fill(Duration.ZERO).share()).isLessThan(0.2);
     }
 
+    /** Each costs 20 ms, so epochs would grow without end if a hundred a second were let in. */
+    @Test
+    void aFewRowsThatTakeSecondsSlowTheirWriters() {
+        for (int point = 1; point <= 2; point++) {
+            window.committed(new CommitPoint(point), size(TABLE, 100), Duration.ZERO);
+            compute(point, Costs.of(0, 2));
+            window.checkpointCut();
+            window.checkpointRecorded();
+        }
+
+        window.appending(size(TABLE, 100));
+
+        assertThat(window.fill(Duration.ZERO).againstTaking()).contains(Slowdown.SHARDS_BEHIND);
+    }
+
     @Test
     void answersWaitOnceNothingHasShownForSecondsAndUntilEpochsAreQuickAgain() {
         window.committed(new CommitPoint(1), size(TABLE, 1), Duration.ZERO);

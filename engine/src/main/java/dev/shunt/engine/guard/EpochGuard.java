@@ -26,6 +26,9 @@ public final class EpochGuard implements AutoCloseable {
     /** Some six seconds. The limit grows with a node's cores, but what is foreseen is work for only one of them. */
     private static final long MOST_STEPS_AT_ONCE = 24_000_000;
 
+    /** Some 25 ms. A store that takes fewer beyond what the writes explain has only read the pages around them. */
+    private static final long STEPS_OF_A_FAN_OUT = 100_000;
+
     /** Stores with at least this part of the largest excess share the blame, or each would cost a replay of its own. */
     private static final int BLAMED_PART_OF_WORST = 8;
 
@@ -147,6 +150,10 @@ public final class EpochGuard implements AutoCloseable {
 
         Account(LongAdder time) {
             this.time = time;
+        }
+
+        boolean fansOut() {
+            return steps.get() - limit.ordinarySteps() > STEPS_OF_A_FAN_OUT;
         }
 
         void addSteps(long more) {

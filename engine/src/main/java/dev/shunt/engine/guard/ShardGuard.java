@@ -103,6 +103,7 @@ public final class ShardGuard implements WorkMonitor {
     public void run(List<StoreId> stores, Consumer<WorkContext> work) {
         Share outer = current;
         if (outer == null) {
+            epoch.deadline.shardBegins();
             stopwatch.resume();
             beginTurn(System.nanoTime());
         } else {
@@ -125,6 +126,9 @@ public final class ShardGuard implements WorkMonitor {
             throw attribute(stores, other);
         } finally {
             current = outer;
+            if (outer == null) {
+                epoch.deadline.shardEnds();
+            }
             epoch.node.trail().mark(outer == null ? List.of() : outer.stores, false);
         }
     }
@@ -138,7 +142,10 @@ public final class ShardGuard implements WorkMonitor {
             long size, Supplier<BatchCursor> rows, Consumer<WeightedBatch> work, Consumer<WeightedBatch> trial) {
         BatchCursor cursor = rows.get();
         if (size < LEAST_ROWS_FORECAST) {
-            cursor.toList().forEach(work);
+            // Few rows may yet be long, and have spilled for that.
+            for (WeightedBatch batch = cursor.next(); batch != null; batch = cursor.next()) {
+                work.accept(batch);
+            }
             return;
         }
         var forecast = new PassForecast(size, epoch.node.epochTime());
@@ -312,12 +319,12 @@ public final class ShardGuard implements WorkMonitor {
             current.time.add(nanos);
             current.spentNanos += nanos;
             spentNanos += nanos;
-            long all = sheet.spend(nanos);
             sheet.overrun()
                     .or(() -> epoch.limit
                             .allowanceMillis()
                             .map(Duration::ofMillis)
-                            .flatMap(allowance -> epoch.deadline.charge(current.stores, nanos, all, allowance)))
+                            .flatMap(allowance ->
+                                    epoch.deadline.charge(current.stores, nanos, current.account.fansOut(), allowance)))
                     .ifPresent(overrun -> {
                         throw epoch.stop(overrun);
                     });

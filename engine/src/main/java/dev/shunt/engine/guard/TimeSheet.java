@@ -15,7 +15,6 @@ final class TimeSheet {
     private final long mostNanos;
     private final Map<List<StoreId>, Line> lines = new HashMap<>();
     private long excessNanos;
-    private long allNanos;
 
     TimeSheet(Duration limit) {
         mostNanos = limit.toNanos();
@@ -23,12 +22,6 @@ final class TimeSheet {
 
     Line lineOf(List<StoreId> stores) {
         return lines.computeIfAbsent(stores, _ -> new Line());
-    }
-
-    /** Gives the total of all stores, explained or not. */
-    long spend(long nanos) {
-        allNanos += nanos;
-        return allNanos;
     }
 
     /** Present once the stores together have passed the limit. */

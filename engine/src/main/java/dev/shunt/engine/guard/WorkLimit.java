@@ -9,7 +9,7 @@ import java.util.Optional;
  *
  * @param ordinarySteps what each part of the dataflow may take for nothing
  * @param excessSteps what all parts together may take beyond that
- * @param allowanceMillis the time that all parts together may take, whatever explains it
+ * @param allowanceMillis the time that all parts together may take, by the {@link Deadline}
  * @param aborts present if all nodes take back the writes of an epoch that fails in some store. Otherwise that ends their engines
  */
 public record WorkLimit(
@@ -20,8 +20,14 @@ public record WorkLimit(
     public static final int ALLOWANCE_LEVEL = 5;
     public static final int ABORT_LEVEL = 6;
 
-    /** The epoch must then be run again without the stores that took the time, before any other write shows. */
-    public static final Duration ALLOWANCE = Duration.ofSeconds(7);
+    /** From this level on, nodes count an allowance by their own clocks, and so any epoch can be given one. */
+    public static final int DEADLINE_LEVEL = 7;
+
+    /** For which one write may hold up all views. The epoch must then be run again without the stores that took the time. */
+    public static final Duration ALLOWANCE = Duration.ofSeconds(3);
+
+    /** For writes that are known to be costly, or whose answer waits until they show. */
+    public static final Duration LONGEST_ALLOWANCE = Duration.ofSeconds(7);
 
     public static final WorkLimit NONE = new WorkLimit(0, Long.MAX_VALUE);
 
@@ -40,7 +46,7 @@ public record WorkLimit(
 
     public static WorkLimit of(long rowsWritten, long excessEntries) {
         return new WorkLimit(rowsWritten * STEPS_PER_WRITE, excessEntries * STEPS_PER_ENTRY)
-                .allowing(Optional.of(ALLOWANCE));
+                .allowing(Optional.of(LONGEST_ALLOWANCE));
     }
 
     public WorkLimit allowing(Optional<Duration> time) {

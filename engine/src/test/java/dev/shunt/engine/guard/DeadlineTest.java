@@ -9,7 +9,10 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class DeadlineTest {
     private final AtomicLong clock = new AtomicLong();
@@ -29,9 +32,48 @@ class DeadlineTest {
         assertThat(work(1, ofSeconds(1), ofSeconds(60))).isEmpty();
     }
 
+    @Test
+    void norIsASlowMachine() {
+        IntStream.range(0, 8).forEach(_ -> deadline.shardBegins());
+        clock.addAndGet(ofSeconds(60).toNanos());
+
+        IntStream.range(0, 8)
+                .forEach(_ -> assertThat(fanOut(1, ofMillis(2_900))).isEmpty());
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 8, 64})
+    void aFanOutHasThreeSecondsOnANodeOfAnySize(int shards) {
+        IntStream.range(0, shards).forEach(_ -> deadline.shardBegins());
+
+        assertThat(fanOut(1, ofMillis(2_900).multipliedBy(shards))).isEmpty();
+        assertThat(fanOut(1, ofMillis(200).multipliedBy(shards))).isPresent();
+    }
+
+    @Test
+    void allViewsShareThem() {
+        IntStream.range(0, 10)
+                .forEach(store -> assertThat(fanOut(store, ofMillis(290))).isEmpty());
+
+        assertThat(fanOut(10, ofMillis(290)).orElseThrow().stores()).hasSize(11);
+    }
+
+    @Test
+    void workThatItsRowsExplainMayBeColdButNotEndless() {
+        assertThat(charge(1, ofMillis(6_900), false, WorkLimit.ALLOWANCE)).isEmpty();
+        assertThat(charge(1, ofMillis(200), false, WorkLimit.ALLOWANCE)).isPresent();
+    }
+
+    private Optional<StoreFailure> fanOut(int store, Duration processorTime) {
+        return charge(store, processorTime, true, WorkLimit.ALLOWANCE);
+    }
+
     private Optional<StoreFailure> work(int store, Duration processorTime, Duration elapsed) {
         clock.addAndGet(elapsed.toNanos());
-        return deadline.charge(
-                List.of(new StoreId(store)), processorTime.toNanos(), processorTime.toNanos(), WorkLimit.ALLOWANCE);
+        return charge(store, processorTime, false, WorkLimit.LONGEST_ALLOWANCE);
+    }
+
+    private Optional<StoreFailure> charge(int store, Duration processorTime, boolean fansOut, Duration allowance) {
+        return deadline.charge(List.of(new StoreId(store)), processorTime.toNanos(), fansOut, allowance);
     }
 }

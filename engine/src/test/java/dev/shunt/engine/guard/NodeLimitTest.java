@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.management.ThreadMXBean;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.Sizes;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.dataflow.RowChange;
 import dev.shunt.dataflow.RowFailure;
@@ -24,9 +26,11 @@ import dev.shunt.rehearsal.Rehearser;
 import dev.shunt.testing.EngineRig;
 import dev.shunt.topology.ShardId;
 import dev.shunt.value.Type;
+import dev.shunt.value.vector.Vector;
 import dev.shunt.work.WorkContext;
 import java.lang.management.ManagementFactory;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -196,6 +200,23 @@ class NodeLimitTest {
                         () -> IntStream.range(0, 30).forEach(store -> shard.run(List.of(new StoreId(store)), view)),
                         "30 views that take 0.8 s each")
                 .isInstanceOf(StoreFailure.class);
+    }
+
+    /** Those of 300 large groups have spilled as they do not fit the heap, though they are only 600 rows. */
+    @Test
+    void aFewChangesAreReadBackOneBatchAtATime() {
+        ShardGuard shard = new EpochGuard(WorkLimit.NONE, SMALL, WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD))
+                .forShard(new ShardId(0));
+        var read = new AtomicLong();
+        var readAtEachBatch = new ArrayList<Long>();
+        BatchCursor changes =
+                () -> read.incrementAndGet() > 3 ? null : new WeightedBatch(new Vector[0], new long[] {1}, 1);
+
+        shard.run(
+                List.of(new StoreId(1)),
+                _ -> shard.inBatches(3, () -> changes, _ -> readAtEachBatch.add(read.get()), _ -> {}));
+
+        assertThat(readAtEachBatch).containsExactly(1L, 2L, 3L);
     }
 
     @Test
