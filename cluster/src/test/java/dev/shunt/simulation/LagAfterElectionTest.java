@@ -4,10 +4,18 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.StatusApi;
+import dev.shunt.database.CommitPoint;
+import dev.shunt.gateway.EventDrivenGateway.Pinned;
+import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.topology.NodeId;
+import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LagAfterElectionTest {
     @Test
@@ -28,5 +36,31 @@ class LagAfterElectionTest {
 
         assertThat(status.publishedPoint()).isLessThan(status.committedPoint());
         assertThat(status.lagSeconds()).isBetween(60.0, 90.0);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A replay is read as soon as it has reached the old frontier",
+            withExceptions = AssertionError.class)
+    void theFirstReadAfterAnOutageHasTheWritesFromBeforeIt() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        cluster.world.runFor(ofSeconds(7));
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch ? ofSeconds(1) : Duration.ZERO);
+        rehearsal.await(CompletableFuture.allOf(IntStream.range(0, 100)
+                .mapToObj(id -> rehearsal.write(List.of(new Put("orders", id, List.of(1, 50), 1))))
+                .toArray(CompletableFuture[]::new)));
+        CommitPoint acknowledged = cluster.log.witness().committed();
+        cluster.nodes().forEach(cluster::crash);
+        cluster.world.runFor(ofSeconds(60));
+        cluster.nodes().forEach(cluster::revive);
+
+        Pinned first = rehearsal.await(
+                cluster.member(new NodeId(0)).client().gateway().pin(new FindFrontier(CommitPoint.START, false)));
+
+        assertThat(first.frontier().publication().point())
+                .as("the first read's point")
+                .isGreaterThanOrEqualTo(acknowledged);
     }
 }

@@ -66,8 +66,7 @@ class LoadCopiesTest {
 
     @Test
     void soItDoesIfTheyAreReadSlowly() {
-        cluster.network.chargeFor(request ->
-                request.getClass().getSimpleName().equals("Expected") ? Duration.ofSeconds(3) : Duration.ZERO);
+        cluster.network.stall(new Endpoint<>("check-files", Object.class, Void.class), Duration.ofSeconds(3));
         assertThat(failureOf(loadAnd(3, LoadCopiesTest::damage))).hasMessageContaining("not committed");
     }
 

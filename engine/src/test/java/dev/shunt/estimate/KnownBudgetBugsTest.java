@@ -180,6 +180,34 @@ class KnownBudgetBugsTest {
         assertRowsAreAtMostTwiceTheEstimate(graph.formatted(40));
     }
 
+    @Test
+    @ExpectedToFail(
+            value = "A filter takes a new window's made-up results for real, and passes no sampled row",
+            withExceptions = AssertionError.class)
+    void rowsBelowAFilterOnANewWindowAreCounted() {
+        assertRowsBelowAreCounted(
+                "SELECT * FROM (SELECT *, count(*) OVER (PARTITION BY depot ORDER BY id RANGE 5000 PRECEDING) AS n FROM scans) s WHERE n >= 5");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A new group's least and greatest value are taken to be the same",
+            withExceptions = AssertionError.class)
+    void rowsBelowAFilterOnANewSpreadAreCounted() {
+        assertRowsBelowAreCounted(
+                "SELECT s.* FROM scans s JOIN (SELECT depot, min(id) AS a, max(id) AS z FROM scans GROUP BY depot) d USING (depot) WHERE z - a > 100");
+    }
+
+    private void assertRowsBelowAreCounted(String filtered) {
+        rig.load("scans", 20_000, id -> new Object[] {id, id % 50, id, id});
+
+        assertRowsAreAtMostTwiceTheEstimate(SCANS + "CREATE VIEW most AS " + filtered + ";" + """
+                CREATE VIEW a AS SELECT parcel, count(*) FROM most GROUP BY 1;
+                CREATE VIEW b AS SELECT kg, count(*) FROM most GROUP BY 1;
+                CREATE VIEW c AS SELECT kg + parcel AS both_, count(*) FROM most GROUP BY 1;
+                """);
+    }
+
     private void assertRowsAreAtMostTwiceTheEstimate(String graph) {
         Plan plan = rig.plan(graph);
         long estimated = rig.forecast(plan).estimate().rowsWritten();
