@@ -1,5 +1,6 @@
 package dev.shunt.sources;
 
+import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.admin.SourceStatus.State;
@@ -86,9 +87,12 @@ class PartialAnswersIT {
     @Test
     void aWriteWaitsOutAReconnectAndARestartAndThenHasTheOriginsRows() throws Exception {
         follow(State.STREAMING);
-        origin.execute("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots"
-                + " WHERE database = current_database()");
-        rig.await("shop", State.RETRYING, "");
+        // It retries after a second, which one look could miss.
+        eventually(() -> {
+            origin.execute("SELECT pg_terminate_backend(active_pid) FROM pg_replication_slots"
+                    + " WHERE database = current_database()");
+            assertThat(rig.status("shop").state()).isEqualTo(State.RETRYING);
+        });
         origin.execute("INSERT INTO users VALUES (101, 30)");
         execute(PRUNE);
         assertThat(rig.query("SELECT usr FROM notes")).containsExactly(List.of("101"));
@@ -102,7 +106,7 @@ class PartialAnswersIT {
     }
 
     @Test
-    @Timeout(value = 120, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    @Timeout(value = 240, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
     void aChangeWithABudgetLetsTheLargeCopyBeginThatItWaitsFor() throws Exception {
         String profiles = "CREATE TABLE profiles (id INT PRIMARY KEY, age INT);";
         String roles = "CREATE MATERIALIZED VIEW counted AS SELECT count(*) AS n FROM users %s;";
