@@ -41,6 +41,8 @@ So the first 200 rows are now held back, but only if the client has asked for al
 **On saturated cores** it is much worse. With five nodes, Larkspur and a compiler on three cores, `failures.py rolling` saw stops of 3-6 s, reads that waited 2-5 s in each restart, and one `40001` in five restarts, which was not traced.
 
 ## A cold node
+The limits of time below have since been [replaced](leading-when-ready.md).
+
 In that probe, with five nodes on three shared cores, the first epoch after a handover took 0.9-1.9 s on warm nodes, and over 4 s if one had just started. The next epoch then had four times the writes.
 
 So a process reports that it is cold until it has led. The coordinator sends it the live dataflow, and it runs ten epochs of made-up rows in the rehearsal's sandbox while its replicas catch up.

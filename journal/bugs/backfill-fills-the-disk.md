@@ -61,3 +61,14 @@ Nodes now report what their running backfills have written, from feature level 6
 **Tests.** `LeaderStateTest.aBackfillStopsWhileWritersStillHaveRoom`, `FullDiskTest.andBeforeItHasTakenTheRoomOfWriters` and the two cases after it.
 
 **Cost.** A large change, or the way back from a rebuild, needs more free disk.
+
+## K66: it was admitted on a small sample, however little disk there was
+An independent test (model-run) listed it: the change above is still rolled back, though it was admitted.
+
+**Cause.** Without limits, a change that was thought to take under 15 s got only a glance, and no store of over 250,000 rows had its keys counted.
+
+**Fix.** If the bound on disk is over a tenth of what is free, the keys of joins that samples cannot bound are counted first, as under `--window`. A change that outgrows ten times its bound is still rolled back.
+
+**Test.** `LargeKeysTest.withoutLimitsALargeTablesKeysAreCountedOnlyIfTheDiskIsNear`.
+
+**Cost.** Such a change waits for a scan of each side of its joins.

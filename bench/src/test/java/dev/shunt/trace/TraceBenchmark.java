@@ -227,7 +227,7 @@ public final class TraceBenchmark {
     }
 
     private Run write(BatchShape shape, BatchCursor batches) {
-        var file = new RunFileWriter(new NewFile(files, "run-" + fileCount++, false, () -> {}), format);
+        var file = new RunFileWriter(new NewFile(files, "run-" + fileCount++, false, _ -> {}), format);
         file.begin(shape, work);
         for (WeightedBatch batch = batches.next(); batch != null; batch = batches.next()) {
             file.add(batch);

@@ -144,6 +144,8 @@ public interface ToWorker {
      * @param mayStop whether this node, which is stopping, has handed over all that it can
      * @param clockNanos the time by which a {@link Lease} is measured
      * @param thirdCopies those of the repairs whose shards two other nodes hold, so that they are elastic work
+     * @param due the shards that this node should lead, once it has read them
+     * @param reservedDiskBytes what the running migrations were promised on this node, and have not used yet
      */
     record Probe(
             long term,
@@ -162,7 +164,9 @@ public interface ToWorker {
             SortedSet<NodeId> relieved,
             boolean mayStop,
             @Since(Lease.LEVEL) Optional<Long> clockNanos,
-            @Since(6) Optional<SortedSet<ShardId>> thirdCopies) {}
+            @Since(6) Optional<SortedSet<ShardId>> thirdCopies,
+            @Since(Warmth.LEVEL) Optional<SortedSet<ShardId>> due,
+            @Since(7) Optional<Long> reservedDiskBytes) {}
 
     /**
      * @param held the shards that this node can restore to {@code checkpoint}
@@ -199,7 +203,8 @@ public interface ToWorker {
             @Since(5) Optional<List<Long>> lockHolders,
             @Since(6) Optional<Long> backfillBytes,
             @Since(EpochWork.LEVEL) Optional<EpochWork> work,
-            @Since(6) Optional<Long> lastRoundTripMicros) {}
+            @Since(6) Optional<Long> lastRoundTripMicros,
+            @Since(Warmth.LEVEL) Optional<Warmth> warmth) {}
 
     /** It concerns only the gateway, as the node counts as down in all other respects. */
     record RelayedProbe(NodeId coordinator, NodeId to, Probe probe) {

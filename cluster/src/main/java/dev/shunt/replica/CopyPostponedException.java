@@ -3,7 +3,7 @@ package dev.shunt.replica;
 import java.io.IOException;
 import java.time.Duration;
 
-/** A whole copy of a replica was not begun, as its source is busy with others or away, or this disk has no room. */
+/** A copy of a replica has to wait, as its source is busy with others or away, or this disk has no room. */
 public final class CopyPostponedException extends IOException {
     private static final long serialVersionUID = 1;
 

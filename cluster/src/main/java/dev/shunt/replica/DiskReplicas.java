@@ -1,6 +1,5 @@
 package dev.shunt.replica;
 
-import com.sun.management.OperatingSystemMXBean;
 import dev.shunt.batch.Sizes;
 import dev.shunt.loop.Urgency;
 import dev.shunt.memory.NodeShare;
@@ -19,10 +18,10 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.RunFormat;
+import dev.shunt.trace.files.RunFile;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -41,6 +40,7 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +50,9 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
     private static final Pattern SHARD_FOLDER = Pattern.compile("shard-(\\d{1,9})");
     private static final double UNSAVED_SHARE = 0.6;
+
+    /** A leader that must fetch no more of its pages from the disk keeps the pace. */
+    private static final double NEGLIGIBLE_SHARE = 0.02;
 
     private final Path folder;
     /** Its tasks mostly wait. There is at most one for each replica, transfer and chunk in flight. */
@@ -61,6 +64,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private final Resources resources;
     private final Map<ShardId, Replica> replicas = new ConcurrentSkipListMap<>();
     private final FileServer server;
+    private final RoomForCopies room;
     private final Saves saves;
     private final Repairs repairs;
     private final Salvage salvage;
@@ -97,8 +101,12 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             throw new UncheckedIOException("Cannot open the replicas in " + folder, e);
         }
         server = new FileServer(transport, executor);
-        saves = new Saves(transport, resources, server, this::replica, threads, this::freeDiskBytes);
-        repairs = new Repairs(transport, resources, server, new CopyLimits(server, this::freeDiskBytes), this::replica);
+        room = new RoomForCopies(
+                resources.states().disk(),
+                shard -> replica(shard).hasData(),
+                () -> replicas.keySet().stream().mapToLong(this::bytesOf).max().orElse(0));
+        saves = new Saves(transport, resources, server, this::replica, threads, room);
+        repairs = new Repairs(transport, resources, server, room, this::replica);
         salvage = new Salvage(transport, server, shard -> Optional.ofNullable(replicas.get(shard)));
     }
 
@@ -137,17 +145,44 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
         });
     }
 
-    /** Reads as much of the replicas as fits into the memory that is free. It blocks, and returns how many bytes that was. */
-    public long warmCache(Duration longest) {
-        var sizes = new HashMap<Path, Long>();
-        for (Replica replica : replicas.values()) {
-            replica.files()
-                    .ifPresent(files ->
-                            files.namedFiles().forEach(file -> sizes.put(replica.pathOf(file.name()), file.bytes())));
+    @Override
+    public long bytesOf(ShardId shard) {
+        return filesOf(shard).mapToLong(RunFile::bytes).sum();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> readAhead(Set<ShardId> shards, Set<ShardId> sharing) {
+        var inMemory = new CompletableFuture<Boolean>();
+        var warmer = new CacheWarmer(() -> inMemory.isDone() || executor.isShutdown());
+        return inMemory.completeAsync(() -> readAhead(warmer, shards, sharing), executor);
+    }
+
+    private boolean readAhead(CacheWarmer warmer, Set<ShardId> shards, Set<ShardId> sharing) {
+        long began = System.nanoTime();
+        long read = warmer.read(sizesOf(shards).keySet(), sizesOf(sharing), CacheWarmer.roomInMemory());
+        long missing = warmer.bytesNotInMemory(sizesOf(shards).keySet());
+        if (read + missing > 0) {
+            LOG.info(
+                    "read {} MB of {} into memory in {} ms, and {} MB are only on disk",
+                    read >> 20,
+                    shards,
+                    Duration.ofNanos(System.nanoTime() - began).toMillis(),
+                    missing >> 20);
         }
-        long free =
-                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getFreeMemorySize();
-        return new CacheWarmer(free, longest).read(sizes);
+        return missing
+                <= NEGLIGIBLE_SHARE * shards.stream().mapToLong(this::bytesOf).sum();
+    }
+
+    private Map<Path, Long> sizesOf(Set<ShardId> shards) {
+        var sizes = new HashMap<Path, Long>();
+        shards.forEach(shard ->
+                filesOf(shard).forEach(file -> sizes.put(replicas.get(shard).pathOf(file.name()), file.bytes())));
+        return sizes;
+    }
+
+    private Stream<RunFile> filesOf(ShardId shard) {
+        return Optional.ofNullable(replicas.get(shard)).flatMap(Replica::files).stream()
+                .flatMap(files -> files.namedFiles().stream());
     }
 
     /** Opens the checkpoint that each replica is at, however old, and leaves out those that cannot be read. It blocks. */
@@ -235,8 +270,13 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     @Override
-    public void repairElastically(Set<ShardId> shards) {
-        repairs.setElastic(shards);
+    public void markThirdCopies(Set<ShardId> shards) {
+        room.setThirdCopies(shards);
+    }
+
+    @Override
+    public void reserveForMigrations(long bytes) {
+        resources.states().disk().reserveForMigrations(bytes);
     }
 
     @Override

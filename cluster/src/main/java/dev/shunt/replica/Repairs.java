@@ -6,9 +6,11 @@ import dev.shunt.replica.files.Offer;
 import dev.shunt.replica.local.Replica;
 import dev.shunt.replica.local.Resources;
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.storage.ReserveReachedException;
 import dev.shunt.storage.StorageException;
 import dev.shunt.storage.checkpoint.Manifest;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
+import dev.shunt.storage.state.DiskAccount.Promise;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.files.RunFile;
@@ -40,23 +42,24 @@ final class Repairs {
     private final Resources resources;
     private final FileServer server;
     private final CopyLimits limits;
+    private final RoomForCopies room;
     private final Function<ShardId, Replica> replicas;
     private final Downloader downloader;
     private final CopyPace pace =
             new CopyPace(Runtime.getRuntime().availableProcessors(), Credits.OF_NODE::areEpochsLate);
     private volatile boolean gentle;
-    private volatile Set<ShardId> elastic = Set.of();
 
     Repairs(
             Transport transport,
             Resources resources,
             FileServer server,
-            CopyLimits limits,
+            RoomForCopies room,
             Function<ShardId, Replica> replicas) {
         this.transport = transport;
         this.resources = resources;
         this.server = server;
-        this.limits = limits;
+        this.room = room;
+        limits = new CopyLimits(server);
         this.replicas = replicas;
         downloader = new Downloader(transport, () -> gentle);
         transport.serve(
@@ -69,10 +72,6 @@ final class Repairs {
 
     void spareTheNetwork(boolean spare) {
         gentle = spare;
-    }
-
-    void setElastic(Set<ShardId> shards) {
-        elastic = shards;
     }
 
     CompletableFuture<Void> repair(ShardId shard, NodeId source) {
@@ -88,16 +87,22 @@ final class Repairs {
                 Offer offer = offered.offer()
                         .orElseThrow(
                                 () -> new CopyPostponedException(source + " is sending other copies", WAIT_FOR_A_TURN));
-                try {
+                List<RunFile> onlyForThis = recordedFilesLacking(replica, offered);
+                try (Promise promised =
+                        room.forARepair(shard, offer.bytes()).orElseThrow(() -> noRoomFor(shard, offer))) {
                     if (offered.whole()) {
-                        beginWholeCopy(shard, source, offer);
+                        LOG.info("copying {} from {}", shard, source);
                     }
                     repair.copy(
                             offered.manifests(),
                             offered.installed(),
-                            file -> givingWay(shard, offered.whole(), downloader.source(source, offer, file)));
+                            file -> RoomForCopies.within(
+                                    promised,
+                                    givingWay(shard, offered.whole(), downloader.source(source, offer, file))));
+                } catch (ReserveReachedException _) {
+                    replica.files().ifPresent(files -> files.deleteUnnamed(onlyForThis));
+                    throw noRoomFor(shard, offer);
                 } finally {
-                    limits.endReceiving(offer);
                     var _ = transport.send(source, WITHDRAW, offer);
                 }
                 return null;
@@ -109,7 +114,7 @@ final class Repairs {
     private ReplicaFiles.Source givingWay(ShardId shard, boolean whole, ReplicaFiles.Source download) {
         return pieces -> download.copyTo(piece -> {
             pieces.accept(piece);
-            if (elastic.contains(shard)) {
+            if (room.isThirdCopy(shard)) {
                 Credits.OF_NODE.giveWay();
                 if (whole) {
                     var _ = pace.took(piece.length);
@@ -141,14 +146,19 @@ final class Repairs {
                 whole);
     }
 
-    private void beginWholeCopy(ShardId shard, NodeId source, Offer offer) throws CopyPostponedException {
-        if (!limits.startReceiving(offer, replicas.apply(shard).hasData())) {
-            String reason =
-                    "%s needs %d MiB, for which this disk has no room now".formatted(shard, offer.bytes() >> 20);
-            LOG.warn("A copy of {}. It waits for other copies to end, or for room to be made.", reason);
-            throw new CopyPostponedException(reason, WAIT_FOR_ROOM);
-        }
-        LOG.info("copying {} from {}", shard, source);
+    /** Of any other file, this node may have told the leader that it keeps the third copy. */
+    private static List<RunFile> recordedFilesLacking(Replica replica, Offered offered) {
+        return offered.manifests().stream()
+                .filter(manifest -> manifest.id().equals(offered.installed()))
+                .flatMap(manifest -> manifest.files().stream())
+                .filter(replica::lacks)
+                .toList();
+    }
+
+    private static CopyPostponedException noRoomFor(ShardId shard, Offer offer) {
+        String reason = "%s needs %d MiB, for which this disk has no room now".formatted(shard, offer.bytes() >> 20);
+        LOG.warn("A copy of {}. It waits for other copies to end, or for room to be made.", reason);
+        return new CopyPostponedException(reason, WAIT_FOR_ROOM);
     }
 
     record Request(ShardId shard, List<RunFile> present) {}

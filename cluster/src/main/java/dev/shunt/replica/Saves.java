@@ -14,6 +14,7 @@ import dev.shunt.storage.StorageException;
 import dev.shunt.storage.checkpoint.Manifest;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.storage.state.Cut;
+import dev.shunt.storage.state.DiskAccount.Promise;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.files.RunFile;
@@ -23,6 +24,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
@@ -36,7 +38,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.BiFunction;
 import java.util.function.Function;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -65,7 +66,7 @@ final class Saves {
     /** It has turns of its own, so that a checkpoint does not queue behind a large merge. */
     private final Downloader aheadDownloader;
 
-    private final LongSupplier freeDiskBytes;
+    private final RoomForCopies room;
     private final Map<ShardId, Led> led = new ConcurrentHashMap<>();
 
     /** What the followers of one led state have been sent. */
@@ -83,12 +84,12 @@ final class Saves {
             FileServer server,
             Function<ShardId, Replica> replicas,
             int threads,
-            LongSupplier freeDiskBytes) {
+            RoomForCopies room) {
         this.transport = transport;
         this.resources = resources;
         this.server = server;
         this.replicas = replicas;
-        this.freeDiskBytes = freeDiskBytes;
+        this.room = room;
         downloader = new Downloader(transport);
         aheadDownloader = new Downloader(transport);
         writers = new Semaphore(threads);
@@ -224,15 +225,19 @@ final class Saves {
     }
 
     private Staged follow(NodeId leader, Stage stage) throws IOException, InterruptedException, ExecutionException {
-        if (stage.forASpare() && !hasRoomFor(stage.offer())) {
+        Replica replica = replicas.apply(stage.shard());
+        Optional<Promise> granted =
+                room.forACheckpoint(stage.shard(), bytesLacking(replica, stage.offer()), stage.forASpare());
+        if (granted.isEmpty()) {
             return new Staged(Receipt.NOTHING);
         }
-        Replica replica = replicas.apply(stage.shard());
-        Arrivals arrivals = replica.arrivals().get();
-        arrivals.expect(stage.manifest());
-        arrivals.keepAheadOnly(stage.upcoming());
-        for (RunFile file : stage.offer().files()) {
-            arrivals.fetch(file, downloader.source(leader, stage.offer(), file));
+        try (Promise promised = granted.get()) {
+            Arrivals arrivals = replica.arrivals().get();
+            arrivals.expect(stage.manifest());
+            arrivals.keepAheadOnly(stage.upcoming());
+            for (RunFile file : stage.offer().files()) {
+                arrivals.fetch(file, RoomForCopies.within(promised, downloader.source(leader, stage.offer(), file)));
+            }
         }
         if (replica.stage(stage.manifest()).get()) {
             return new Staged(Receipt.ALL);
@@ -241,18 +246,27 @@ final class Saves {
                 replica.stagePart(stage.manifest(), stage.offer().files()).get() ? Receipt.NEW_FILES : Receipt.NOTHING);
     }
 
-    private boolean hasRoomFor(Offer offer) {
-        return offer.bytes() + ShardReplicas.Pressure.LEAST_FREE_DISK_BYTES <= freeDiskBytes.getAsLong();
+    /** Most of a checkpoint may have come ahead. */
+    private static long bytesLacking(Replica replica, Offer offer) {
+        return offer.files().stream()
+                .filter(replica::lacks)
+                .mapToLong(RunFile::bytes)
+                .sum();
     }
 
     private Staged follow(NodeId leader, Ahead ahead) throws IOException, InterruptedException, ExecutionException {
-        if (!hasRoomFor(ahead.offer())) {
+        Optional<Promise> granted =
+                room.beyondTheReplicas(ahead.shard(), ahead.offer().bytes());
+        if (granted.isEmpty()) {
             return new Staged(Receipt.NOTHING);
         }
-        Arrivals arrivals = replicas.apply(ahead.shard()).arrivals().get();
-        for (RunFile file : ahead.offer().files()) {
-            arrivals.keepAhead(file);
-            arrivals.fetch(file, aheadDownloader.source(leader, ahead.offer(), file));
+        try (Promise promised = granted.get()) {
+            Arrivals arrivals = replicas.apply(ahead.shard()).arrivals().get();
+            for (RunFile file : ahead.offer().files()) {
+                arrivals.keepAhead(file);
+                arrivals.fetch(
+                        file, RoomForCopies.within(promised, aheadDownloader.source(leader, ahead.offer(), file)));
+            }
         }
         return new Staged(Receipt.ALL);
     }

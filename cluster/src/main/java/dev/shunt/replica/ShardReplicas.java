@@ -73,8 +73,21 @@ public interface ShardReplicas {
     /** While this is on, repairs leave most of this node's link to its clients and the log. */
     void spareTheNetwork(boolean spare);
 
-    /** From now on the repairs of these shards, and of no others, give way to late epochs. */
-    default void repairElastically(Set<ShardId> shards) {}
+    /** From now on two other nodes hold these shards, and no others that this one lacks. Their copies give way, for time and for room. */
+    default void markThirdCopies(Set<ShardId> shards) {}
+
+    /** From now on merges and third copies leave so much of the disk to migrations. */
+    default void reserveForMigrations(long bytes) {}
+
+    /** Of the files of the replica's checkpoints. */
+    long bytesOf(ShardId shard);
+
+    /**
+     * Reads as much of these replicas as fits into memory, and says whether they are then all but wholly there. Cancel it to end it.
+     *
+     * @param sharing all the shards that need the memory, with these
+     */
+    CompletableFuture<Boolean> readAhead(Set<ShardId> shards, Set<ShardId> sharing);
 
     /** The shards with anything on this disk. */
     Set<ShardId> present();

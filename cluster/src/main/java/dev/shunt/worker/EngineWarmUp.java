@@ -8,23 +8,20 @@ import dev.shunt.rehearsal.Practice;
 import dev.shunt.storage.StateSnapshot;
 import dev.shunt.topology.ShardId;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Supplier;
-import java.util.function.ToLongFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Runs epochs of the live graph on one thread, and reads the replicas' files on another. However those end, the node is then as warm as it
- * will get. See journal/planned-handovers.md.
+ * Runs epochs of the live graph on a thread of its own. However that ends, the code is then as warm as it will get.
+ * See journal/planned-handovers.md.
  */
 public final class EngineWarmUp implements ColdStart {
     private static final Logger LOG = LoggerFactory.getLogger(EngineWarmUp.class);
 
-    /** The coordinator waits for twenty seconds. */
+    /** Longer practice gains little. */
     private static final Duration LONGEST = Duration.ofSeconds(15);
 
     /** With fewer, made-up rows reach more code. */
@@ -39,41 +36,32 @@ public final class EngineWarmUp implements ColdStart {
     private static final int PASSES = 3;
 
     private final Supplier<Map<ShardId, StateSnapshot>> replicas;
-    private final List<FutureTask<Void>> tasks;
+    private final FutureTask<Void> task = new FutureTask<>(this::run, null);
 
     /** Null until it has begun. */
     private byte[] exercise;
 
-    /**
-     * @param warmCache is given how long it may take, and returns the bytes that it read
-     * @param replicas opens them for reading, however old they are
-     */
-    public EngineWarmUp(ToLongFunction<Duration> warmCache, Supplier<Map<ShardId, StateSnapshot>> replicas) {
+    /** @param replicas opens them for reading, however old they are */
+    public EngineWarmUp(Supplier<Map<ShardId, StateSnapshot>> replicas) {
         this.replicas = replicas;
-        tasks = List.of(
-                new FutureTask<>(this::run, null),
-                new FutureTask<>(
-                        () -> LOG.info("read {} MB of replicas into memory", warmCache.applyAsLong(LONGEST) >> 20),
-                        null));
     }
 
     @Override
     public boolean isOver() {
-        return tasks.stream().allMatch(FutureTask::isDone);
+        return task.isDone();
     }
 
     @Override
     public void warmUp(byte[] offered) {
         if (exercise == null) {
             exercise = offered;
-            ThreadFactory threads = Urgency.BULK.daemons("engine-warm-up-");
-            tasks.forEach(task -> threads.newThread(task).start());
+            Urgency.BULK.daemons("engine-warm-up-").newThread(task).start();
         }
     }
 
     @Override
     public void end() {
-        tasks.forEach(task -> task.cancel(true));
+        task.cancel(true);
     }
 
     private void run() {
@@ -91,7 +79,7 @@ public final class EngineWarmUp implements ColdStart {
         } catch (RuntimeException failure) {
             LOG.info(
                     "the warm-up ended early: {}",
-                    tasks.getFirst().isCancelled() ? "this node leads shards now" : failure.toString());
+                    task.isCancelled() ? "this node leads shards now" : failure.toString());
         }
     }
 

@@ -113,6 +113,10 @@ final class GenerationRun {
         lastCut = start.checkpoint();
     }
 
+    List<ShardId> shards() {
+        return led;
+    }
+
     long generation() {
         return start.generation();
     }

@@ -54,7 +54,8 @@ final class ReplicaUpkeep {
     void follow(ToWorker.Probe probe) {
         replicas.markLagging(probe.lagging());
         replicas.spareTheNetwork(probe.slowIn().equals(Optional.of(Resource.NETWORK)));
-        replicas.repairElastically(probe.thirdCopies().map(Set::copyOf).orElse(Set.of()));
+        replicas.reserveForMigrations(probe.reservedDiskBytes().orElse(0L));
+        replicas.markThirdCopies(probe.thirdCopies().map(Set::copyOf).orElse(Set.of()));
         learn(probe.checkpoint());
         assigned = probe.assigned();
         probe.repairs()

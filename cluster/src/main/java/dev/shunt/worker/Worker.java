@@ -71,6 +71,7 @@ public final class Worker {
     private final ColdStart coldStart;
     private final EpochStates epochs = new EpochStates();
     private final ReplicaUpkeep upkeep;
+    private final ShardWarming warming;
     private final ScanService scans;
     private volatile Optional<GenerationRun> run = Optional.empty();
     private CompletableFuture<Void> earlierRunsEnded = CompletableFuture.completedFuture(null);
@@ -101,6 +102,7 @@ public final class Worker {
         this.speed = speed;
         this.coldStart = coldStart;
         scans = new ScanService(epochs, threads.scans);
+        warming = new ShardWarming(threads.loop, replicas);
         upkeep = new ReplicaUpkeep(threads.loop, replicas, shard -> run.ifPresent(current -> current.replaced(shard)));
     }
 
@@ -198,6 +200,7 @@ public final class Worker {
             endRun();
         }
         upkeep.follow(probe);
+        warming.follow(probe);
         loadFiles.sweep(probe.files());
         epochs.retain(probe.retention());
         epochs.releaseUnpublished(probe.latest(), probe.generation());
@@ -240,7 +243,8 @@ public final class Worker {
                 readers.lockHolders(),
                 Optional.of(replicas.backfillBytes()).filter(_ -> readers.featureLevel() >= 6),
                 run.flatMap(GenerationRun::workSoFar),
-                Optional.of(speed.lastRoundTripMicros()).filter(_ -> readers.featureLevel() >= 6));
+                Optional.of(speed.lastRoundTripMicros()).filter(_ -> readers.featureLevel() >= 6),
+                probe.due().map(_ -> warming.of(held)));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;
@@ -258,6 +262,7 @@ public final class Worker {
         upkeep.learn(order.checkpoint());
         var next = new GenerationRun(order, threads, transport, replicas, loadFiles, epochs, readers::featureLevel);
         run = Optional.of(next);
+        warming.lead(order.generation(), next.shards());
         return next.begin(earlierRunsEnded);
     }
 

@@ -3,17 +3,16 @@ package dev.shunt.replica;
 import static dev.shunt.replica.Rig.A;
 import static dev.shunt.replica.Rig.B;
 import static dev.shunt.replica.Rig.SHARD;
-import static dev.shunt.replica.ShardReplicas.Pressure.LEAST_FREE_DISK_BYTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.codec.Codec;
-import dev.shunt.replica.files.FileServer;
 import dev.shunt.replica.files.Offer;
 import dev.shunt.trace.files.RunFile;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
@@ -23,6 +22,8 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CopyLimitsTest {
+    private static final long ALL_ROOM = Long.MAX_VALUE / 4;
+
     @TempDir
     Path folder;
 
@@ -61,15 +62,42 @@ class CopyLimitsTest {
     }
 
     @Test
-    void copiesShareTheRoomAndAReplacementMayGoAlone() {
-        var server = new FileServer(new LocalNetwork().join(A), Runnable::run);
-        var limits = new CopyLimits(server, () -> LEAST_FREE_DISK_BYTES + 100);
-        assertThat(limits.startReceiving(offer(1, 60), false)).isTrue();
-        assertThat(limits.startReceiving(offer(2, 60), true)).isFalse();
+    void aThirdCopyLeavesTheRoomOfAMigrationButASecondTakesIt() {
+        try (Rig rig = withOneReplica()) {
+            rig.node(B).reserveForMigrations(ALL_ROOM);
+            rig.node(B).markThirdCopies(Set.of(SHARD));
+            assertThatThrownBy(rig.node(B).repair(SHARD, A)::join).hasCauseInstanceOf(CopyPostponedException.class);
 
-        limits.endReceiving(offer(1, 60));
-        assertThat(limits.startReceiving(offer(3, 101), false)).isFalse();
-        assertThat(limits.startReceiving(offer(3, 101), true)).isTrue();
+            rig.write(100, 200);
+            rig.checkpoint(B);
+            assertThat(rig.names(B)).isEmpty();
+
+            rig.node(B).markThirdCopies(Set.of());
+            rig.node(B).repair(SHARD, A).join();
+            assertThat(rig.node(B).holds(SHARD, rig.recorded)).isTrue();
+        }
+    }
+
+    @Test
+    void aThirdCopyIsGivenUpWithItsFilesWhenItsRoomGoes() {
+        try (Rig rig = withOneReplica()) {
+            rig.write(100, 110);
+            rig.checkpoint();
+            rig.node(B).markThirdCopies(Set.of(SHARD));
+            rig.network.watchRequests("replica.read", _ -> {
+                if (!rig.names(B).isEmpty()) {
+                    rig.node(B).reserveForMigrations(ALL_ROOM);
+                }
+            });
+
+            assertThatThrownBy(rig.node(B).repair(SHARD, A)::join).hasCauseInstanceOf(CopyPostponedException.class);
+            assertThat(rig.names(B)).isEmpty();
+
+            rig.network.watchRequests("replica.read", _ -> {});
+            rig.node(B).reserveForMigrations(0);
+            rig.node(B).repair(SHARD, A).join();
+            Rig.assertRows(rig.lead(B), Rig.SPACE, 110);
+        }
     }
 
     private Rig withOneReplica() {

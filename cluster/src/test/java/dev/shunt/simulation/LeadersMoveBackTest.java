@@ -50,8 +50,8 @@ class LeadersMoveBackTest {
     }
 
     @ParameterizedTest(name = "a warm-up of {0} s")
-    @CsvSource({"5, 5, 9", "1000, 20, 25"})
-    void aColdNodeLeadsOnceItIsWarmOrHasHadTwentySeconds(int warmUp, int notBefore, int by) {
+    @CsvSource({"5, 5, 9", "60, 60, 64"})
+    void aColdNodeLeadsOnceItIsWarmHoweverLongThatTakes(int warmUp, int notBefore, int by) {
         Rehearsal rehearsal = Change.IN_PLACE.rehearsal(0);
         SimulatedCluster cluster = rehearsal.cluster;
         NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());

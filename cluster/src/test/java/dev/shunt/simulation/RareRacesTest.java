@@ -289,6 +289,8 @@ class RareRacesTest {
                 new TreeSet<>(),
                 false,
                 Optional.empty(),
+                Optional.empty(),
+                Optional.empty(),
                 Optional.empty());
 
         cluster.crash(node);

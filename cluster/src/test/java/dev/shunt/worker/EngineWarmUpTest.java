@@ -164,7 +164,7 @@ class EngineWarmUpTest {
     @Test
     void itIsOverHoweverTheExerciseEnds() throws InterruptedException {
         for (byte[] exercise : List.of(sent, new byte[0])) {
-            var warmUp = new EngineWarmUp(_ -> 0, Map::of);
+            var warmUp = new EngineWarmUp(Map::of);
             assertThat(warmUp.isOver()).isFalse();
             warmUp.warmUp(exercise);
             while (!warmUp.isOver()) {
@@ -175,7 +175,7 @@ class EngineWarmUpTest {
 
     @Test
     void andOnceTheNodeLeads() {
-        var warmUp = new EngineWarmUp(_ -> 0, Map::of);
+        var warmUp = new EngineWarmUp(Map::of);
         warmUp.end();
         assertThat(warmUp.isOver()).isTrue();
     }

@@ -108,8 +108,14 @@ public final class CostModel {
 
     /** The scans that would bound what the samples cannot. With their results the model is to be made again. */
     public List<KeyScan> scansWanted() {
+        return scansWanted(forecast());
+    }
+
+    /** The same, given this model's forecast. */
+    public List<KeyScan> scansWanted(Forecast forecast) {
+        boolean isNearTheFreeDisk = forecast.isNear(observed.freeDiskBytes());
         return Stream.concat(Stream.of(count), wayBack.stream())
-                .flatMap(work -> work.scansWanted().stream())
+                .flatMap(work -> work.scansWanted(isNearTheFreeDisk).stream())
                 .distinct()
                 .toList();
     }

@@ -97,8 +97,8 @@ final class ExpectedContents {
         distinct = new DistinctValues(scope, this);
     }
 
-    List<KeyScan> scansWanted() {
-        return pairs.scansWanted();
+    List<KeyScan> scansWanted(boolean isNearTheFreeDisk) {
+        return pairs.scansWanted(isNearTheFreeDisk);
     }
 
     /** A patch that changes more rows than a fork starts with has added to them. */

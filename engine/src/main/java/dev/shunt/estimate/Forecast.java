@@ -14,6 +14,14 @@ import java.util.List;
  */
 public record Forecast(
         Estimate estimate, Pacing pacing, double upkeepShare, BestDay bestDay, long peakBytes, double secondsBack) {
+    /** Keys that a sample had missed have been seen to give eight times the estimated rows. */
+    private static final double TIMES_THE_BOUND_AT_RISK = 10;
+
+    /** Whether a join's rare keys could well make the change outgrow so much disk. */
+    public boolean isNear(long freeDiskBytes) {
+        return TIMES_THE_BOUND_AT_RISK * estimate.diskBytes() > freeDiskBytes;
+    }
+
     /** Whoever limits the disk wants to be sure of it, so then the bound counts, and otherwise the expected peak. */
     long diskNeeded(Budget budget) {
         return budget.diskBytes().isPresent() ? estimate.diskBytes() : peakBytes;

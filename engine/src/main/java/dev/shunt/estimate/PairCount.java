@@ -30,6 +30,7 @@ final class PairCount {
     private final KeyOrigins roughOrigins;
     private final Map<KeyScan, KeyHistogram> counted;
     private final Set<KeyScan> missing = new LinkedHashSet<>();
+    private final int shards;
     private final double mostRows;
 
     /** Whoever limits a size wants to be sure of it, so then a key that may be large counts as such. */
@@ -41,7 +42,8 @@ final class PairCount {
         roughOrigins = new KeyOrigins(scope, contents, this::histogramOf, true);
         counted = observed.keys();
         cautious = budget.limitsASize();
-        mostRows = mostRowsToScan(budget, observed.shape().shardCount());
+        shards = observed.shape().shardCount();
+        mostRows = mostRowsToScan(budget, shards);
     }
 
     /** One key that goes uncounted can pass any limit on a size, and the larger its store is, the more rows it can have unseen. */
@@ -52,12 +54,13 @@ final class PairCount {
         return budget.windowMillis().isPresent() ? MOST_ROWS_OF_A_SHARD * shards : MOST_ROWS_WITHOUT_A_LIMIT;
     }
 
-    /** As many as there is time for. */
-    List<KeyScan> scansWanted() {
+    /** As many as there is time for. A change that might fill the disk gets as much as one with a window. */
+    List<KeyScan> scansWanted(boolean isNearTheFreeDisk) {
+        double allowed = isNearTheFreeDisk ? Math.max(mostRows, MOST_ROWS_OF_A_SHARD * shards) : mostRows;
         var wanted = new ArrayList<KeyScan>();
         double rows = counted.keySet().stream().mapToDouble(this::rowsReadBy).sum();
         for (KeyScan scan : missing) {
-            if (rows + rowsReadBy(scan) <= mostRows) {
+            if (rows + rowsReadBy(scan) <= allowed) {
                 rows += rowsReadBy(scan);
                 wanted.add(scan);
             }

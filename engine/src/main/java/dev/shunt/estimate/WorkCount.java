@@ -217,8 +217,8 @@ final class WorkCount {
         return fills;
     }
 
-    List<KeyScan> scansWanted() {
-        return contents.scansWanted();
+    List<KeyScan> scansWanted(boolean isNearTheFreeDisk) {
+        return contents.scansWanted(isNearTheFreeDisk);
     }
 
     boolean wasTimedBriefly() {

@@ -134,6 +134,19 @@ public final class EstimateRig implements AutoCloseable {
         return enlargedModel(engine, live, plan, times, budget, () -> 0);
     }
 
+    /** The same without a budget, where the fullest node has so much free disk. */
+    CostModel modelEnlargedOnADisk(Plan plan, int times, long freeBytes) {
+        Observations roomy = modelEnlarged(plan, times, Budget.UNLIMITED).observed();
+        var observed = new Observations(roomy.samples(), roomy.traffic(), roomy.shape(), freeBytes);
+        return new CostModel(
+                plan,
+                new Scope(live, plan),
+                observed,
+                Speed.FIRST_GUESS,
+                Budget.UNLIMITED,
+                new ExpressionTimer(() -> 0));
+    }
+
     public Forecast forecast(Plan plan, Observations.Traffic traffic, Budget budget) {
         return model(plan, traffic, budget).forecast();
     }

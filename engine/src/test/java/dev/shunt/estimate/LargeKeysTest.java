@@ -147,6 +147,18 @@ class LargeKeysTest {
         assertIsCountedOrRefused(3_000);
     }
 
+    @Test
+    void withoutLimitsALargeTablesKeysAreCountedOnlyIfTheDiskIsNear() {
+        loadWithARareKey(0L, 100);
+        Plan plan = rig.plan(
+                with(PAIRS.formatted("scans a JOIN scans b ON a.depot = b.depot WHERE a.kg > 0 AND b.kg > 0")));
+        CostModel roomy = rig.modelEnlargedOnADisk(plan, 50, Long.MAX_VALUE);
+        long bound = roomy.forecast().estimate().diskBytes();
+
+        assertThat(roomy.scansWanted()).isEmpty();
+        assertThat(rig.modelEnlargedOnADisk(plan, 50, 5 * bound).scansWanted()).isNotEmpty();
+    }
+
     /** The rare key stands for at least 200,000 rows. Their pairs pass the limit even at one byte each. */
     private void assertIsCountedOrRefused(int times) {
         loadWithARareKey(0L, 100);

@@ -171,7 +171,7 @@ public final class Node {
                 loadFiles,
                 gateway,
                 canaries,
-                new EngineWarmUp(replicas::warmCache, replicas::readInstalled));
+                new EngineWarmUp(replicas::readInstalled));
         worker.start();
 
         var coordinator = new CoordinatorService(new ThreadLoop("coordinator"));

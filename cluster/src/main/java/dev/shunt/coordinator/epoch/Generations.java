@@ -20,6 +20,7 @@ import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
+import dev.shunt.topology.ShardId;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,6 +30,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
+import java.util.SortedSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -142,9 +144,14 @@ public final class Generations {
         return running.map(EpochDriver::servesFrom).orElse(CommitPoint.START);
     }
 
-    /** Whether the node leads nothing for now, as it could not open or save its shards. */
+    /** Whether the node leads nothing for now, as it could not open or save its shards, or no more, as it read them too slowly. */
     public boolean avoidsDiskOf(NodeId node) {
-        return disks.isAvoided(node);
+        return disks.isAvoided(node) || coldNodes.isSetBack(node);
+    }
+
+    /** Those that it should have in memory, as it is to lead them. */
+    public SortedSet<ShardId> shardsDueTo(NodeId node) {
+        return coldNodes.dueTo(node);
     }
 
     /**
@@ -223,6 +230,7 @@ public final class Generations {
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
         running.flatMap(driver -> choice.slowAmong(leadersOf(driver), this::mustLoseItsShards))
                 .ifPresent(node -> abandon(node + " is slow"));
+        running.flatMap(_ -> coldNodes.stalling()).ifPresent(node -> abandon(node + " does not keep the pace"));
         running.ifPresent(this::reviewHandover);
         predecessor = isServing()
                         || term.loop().now().compareTo(predecessorServesUntil) >= 0
@@ -264,8 +272,9 @@ public final class Generations {
             return;
         }
         handoverReviewedAt = term.loop().now();
-        coldNodes.review(leadersOf(driver), pace.plainEpoch());
-        pauseWorthAHandover(driver).ifPresentOrElse(handover::request, handover::callOff);
+        Optional<List<NodeId>> aim = choice.aim(leadersOf(driver));
+        coldNodes.review(aim, pace.plainEpoch());
+        pauseWorthAHandover(driver, aim).ifPresentOrElse(handover::request, handover::callOff);
         if (handover.isReady() && !lead.handOverIfDue()) {
             LOG.info(
                     "generation {} hands over its shards",
@@ -279,10 +288,13 @@ public final class Generations {
     }
 
     /** Empty if none is wanted. A node that leads nothing costs only its share, so a long pause must first have been saved up. */
-    private Optional<Duration> pauseWorthAHandover(EpochDriver driver) {
+    private Optional<Duration> pauseWorthAHandover(EpochDriver driver, Optional<List<NodeId>> aim) {
         List<NodeId> leaders = leadersOf(driver);
-        boolean isUneven = choice.canImproveOn(leaders);
-        evenAt = isUneven ? evenAt : term.loop().now();
+        boolean isUneven = aim.filter(best -> !best.equals(leaders)).isPresent();
+        boolean canImprove = isUneven && !choice.forANewGeneration().equals(Optional.of(leaders));
+        evenAt = canImprove || (isUneven && coldNodes.anyIsWarmingUp())
+                ? evenAt
+                : term.loop().now();
         if (term.ledger().loads().needsEpochBeforeLoad()) {
             return Optional.empty();
         }
@@ -292,12 +304,12 @@ public final class Generations {
                                 || (node.equals(term.transport().self()) && lead.hasSuccessor())))) {
             return Optional.of(LONGEST_PAUSE);
         }
-        if (choice.slowAmong(leaders, roster::shouldGiveUpItsShards).isPresent()) {
+        if (choice.slowAmong(leaders, roster::shouldGiveUpItsShards).isPresent() || coldNodes.anyGivesBack()) {
             return Optional.of(PAUSE_FOR_A_SLOW_NODE);
         }
         Duration waited = term.loop().since(evenAt);
         return Optional.of(Collections.min(List.of(SHORT_PAUSE.plus(waited.dividedBy(5)), LONGEST_PAUSE)))
-                .filter(_ -> isUneven && !coldNodes.areWarmingUp())
+                .filter(_ -> canImprove && !coldNodes.mostAreWarmingUp())
                 .filter(_ -> driver.isNotBuilding() || waited.compareTo(SHORT_BUILD) > 0);
     }
 
@@ -324,6 +336,7 @@ public final class Generations {
         LOG.atLevel(workers.trouble().isPresent() ? Level.WARN : Level.INFO)
                 .log("abandoning generation {}: {}", workers.generation().number(), reason);
         workers.fail(reason);
+        coldNodes.generationAbandoned();
         workers.diskShortage().ifPresent(fullDisks::generationEnded);
         running = Optional.empty();
         pace.window().generationEnded();
@@ -347,6 +360,7 @@ public final class Generations {
                 from.point().position());
         var driver = new EpochDriver(term, roster, workers, pace, failures, catchUps, from, scanMarks);
         haveLed.addAll(leaders);
+        choice.generationStarts(leaders);
         running = Optional.of(driver);
         workers.record(
                 new Step.StartGeneration(workers.generation(), from.id()),

@@ -7,6 +7,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.SortedSet;
@@ -26,6 +27,9 @@ final class LeaderChoice {
     private final FailingDisks disks;
     private final ColdNodes coldNodes;
 
+    /** Whether the newest generation lacks some of the best placed leaders only because they were not ready. */
+    private boolean passedOver;
+
     LeaderChoice(LeaderTerm term, Roster roster, FailingDisks disks, ColdNodes coldNodes) {
         this.coldNodes = coldNodes;
         this.term = term;
@@ -33,15 +37,24 @@ final class LeaderChoice {
         this.disks = disks;
     }
 
-    /** Whether a new generation would have better leaders, and is not better put off until more replicas are ready. */
-    boolean canImproveOn(List<NodeId> leaders) {
-        return disks.isEmpty() && allReplicasAreReady() && !approves(leaders);
+    /** The leaders to move towards. Empty if that is better put off until more replicas are ready. */
+    Optional<List<NodeId>> aim(List<NodeId> leaders) {
+        boolean allAreReady = allReplicasAreReady();
+        if (!disks.isEmpty() || !(allAreReady || passedOver)) {
+            return Optional.empty();
+        }
+        return readyCandidates(allAreReady ? this::shouldNotLead : this::shouldNotBeginToLead)
+                .map(PlacementPolicy::leaders)
+                .filter(best -> allAreReady || mostLedAmong(best) < mostLedAmong(leaders));
     }
 
-    /** Whether these are the best placed for now. */
+    /** Whether these are the best placed, but for the later steps of a {@link Trial}. */
     boolean approves(List<NodeId> leaders) {
         return disks.isEmpty()
-                && readyCandidates(this::shouldNotLead).map(this::leadersForNow).equals(Optional.of(leaders));
+                && readyCandidates(this::shouldNotLead)
+                        .filter(candidates -> leadersForNow(candidates).equals(leaders))
+                        .filter(candidates -> !coldNodes.anyIsWarmingUp(PlacementPolicy.leaders(candidates)))
+                        .isPresent();
     }
 
     /** Empty while some shard has no usable replica: then the cluster waits, as it must not go on without the data. */
@@ -49,28 +62,33 @@ final class LeaderChoice {
         return readyCandidates(this::shouldNotBeginToLead).map(this::leadersForNow);
     }
 
-    /** The best placed, but a beginner gets only the first half of its shards, unless it is needed for those of another. */
-    private List<NodeId> leadersForNow(List<List<NodeId>> candidates) {
-        List<NodeId> best = PlacementPolicy.leaders(candidates);
-        if (coldNodes.beginners().isEmpty() || !allCanLead()) {
-            return best;
-        }
-        var narrowed = new ArrayList<List<NodeId>>();
-        for (int shard = 0; shard < best.size(); shard++) {
-            NodeId leader = best.get(shard);
-            boolean isInFirstHalf = coldNodes.beginners().contains(leader)
-                    && 2 * Collections.frequency(best.subList(0, shard), leader) < Collections.frequency(best, leader);
-            narrowed.add(
-                    isInFirstHalf
-                            ? List.of(leader)
-                            : ifPossibleWithout(coldNodes.beginners()::contains, candidates.get(shard)));
-        }
-        return PlacementPolicy.leaders(narrowed);
+    void generationStarts(List<NodeId> leaders) {
+        passedOver = !readyCandidates(this::shouldNotBeginToLead)
+                .map(PlacementPolicy::leaders)
+                .equals(Optional.of(leaders));
+        coldNodes.generationStarts(leaders);
     }
 
-    private boolean allCanLead() {
-        SortedSet<NodeId> usable = roster.usable();
-        return term.shape().staying().stream().allMatch(node -> usable.contains(node) && !shouldNotLead(node));
+    /** The best placed where they are ready. Any other shard stays where it is warm, or else goes to a node that is not cold. */
+    private List<NodeId> leadersForNow(List<List<NodeId>> candidates) {
+        List<NodeId> best = PlacementPolicy.leaders(candidates);
+        return PlacementPolicy.leaders(term.shape().shards().stream()
+                .map(shard -> warmest(shard, best, candidates.get(shard.number())))
+                .toList());
+    }
+
+    private List<NodeId> warmest(ShardId shard, List<NodeId> best, List<NodeId> candidates) {
+        NodeId wanted = best.get(shard.number());
+        if (coldNodes.mayMove(shard, best)) {
+            return List.of(wanted);
+        }
+        return coldNodes
+                .keeperOf(shard)
+                .filter(candidates::contains)
+                .map(List::of)
+                .orElseGet(() -> ifPossibleWithout(coldNodes::isCold, candidates).stream()
+                        .sorted(Comparator.comparing(node -> !node.equals(wanted)))
+                        .toList());
     }
 
     /** Whether each shard has a replica that is up and will stay, even one that has yet to copy the last checkpoint. */
@@ -132,7 +150,11 @@ final class LeaderChoice {
     }
 
     private static long mostLedByOne(List<List<NodeId>> candidates) {
-        return Collections.max(PlacementPolicy.leaders(candidates).stream()
+        return mostLedAmong(PlacementPolicy.leaders(candidates));
+    }
+
+    private static long mostLedAmong(List<NodeId> leaders) {
+        return Collections.max(leaders.stream()
                 .collect(Collectors.groupingBy(node -> node, Collectors.counting()))
                 .values());
     }

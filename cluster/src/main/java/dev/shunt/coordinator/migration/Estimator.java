@@ -16,6 +16,7 @@ import dev.shunt.estimate.Scope;
 import dev.shunt.estimate.SourceFillCost;
 import dev.shunt.estimate.sample.Depth;
 import dev.shunt.estimate.sample.ExpressionTimer;
+import dev.shunt.estimate.sample.KeyScan;
 import dev.shunt.estimate.sample.SampleLimit;
 import dev.shunt.ledger.Journal;
 import dev.shunt.planner.Plan;
@@ -109,7 +110,10 @@ final class Estimator {
         if (look != Look.CLOSE && !first.objections().isEmpty()) {
             return rule(candidate.comparing(), Look.CLOSE);
         }
-        boolean harmless = first.hasWideMargin() || first.forecast().estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK;
+        boolean mayFillADisk =
+                !first.scansWanted().isEmpty() && first.forecast().isNear(first.freeDiskBytes());
+        boolean harmless = first.hasWideMargin()
+                || (!mayFillADisk && first.forecast().estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK);
         return harmless || look != Look.GLANCE
                 ? CompletableFuture.completedFuture(first)
                 : rule(candidate.comparing(), Look.CLOSER)
@@ -219,13 +223,14 @@ final class Estimator {
         Forecast forecast = model.forecast();
         List<Judge.Objection> objections = Judge.objections(
                 candidate.fills.addedTo(forecast, candidate.budget), candidate.budget, observed.freeDiskBytes());
+        List<KeyScan> scans = model.scansWanted(forecast);
         return new Ruling(
                 forecast,
                 objections,
                 objections.isEmpty() ? List.of() : Remedies.of(model, candidate.fills, candidate.budget),
                 model.forkChoice(),
-                model.scansWanted(),
-                model.scansWanted().isEmpty()
+                scans,
+                scans.isEmpty()
                         && WIDE_MARGIN * forecast.peakBytes() < observed.freeDiskBytes()
                         && WIDE_MARGIN * forecast.bestDay().upkeepShare() < 1,
                 observed.freeDiskBytes());

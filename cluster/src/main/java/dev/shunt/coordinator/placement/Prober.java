@@ -7,6 +7,7 @@ import dev.shunt.ledger.Step;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
+import dev.shunt.protocol.Warmth;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
@@ -25,6 +26,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Function;
 import java.util.function.Predicate;
 
 /** Tells every node what the log has decided, a few times a second. A node that does not answer counts as down. */
@@ -34,12 +36,14 @@ public final class Prober {
     private final LeaderTerm term;
     private final Roster roster;
     private final Predicate<NodeId> mayStop;
+    private final Function<NodeId, SortedSet<ShardId>> due;
     private final Set<NodeId> beingTold = new HashSet<>();
     private final Map<NodeId, Long> brokenWhenHeard = new HashMap<>();
     private final Set<NodeId> beingRelayedTo = new HashSet<>();
     private int peersProbed;
 
-    public Prober(LeaderTerm term, Roster roster, Predicate<NodeId> mayStop) {
+    public Prober(LeaderTerm term, Roster roster, Predicate<NodeId> mayStop, Function<NodeId, SortedSet<ShardId>> due) {
+        this.due = due;
         this.mayStop = mayStop;
         this.term = term;
         this.roster = roster;
@@ -192,7 +196,10 @@ public final class Prober {
                 isLetGo,
                 Optional.of(term.loop().now().toNanos()),
                 Optional.of(withTwoHolders(repairs.keySet()))
-                        .filter(_ -> term.shape().featureLevel() >= 6));
+                        .filter(_ -> term.shape().featureLevel() >= 6),
+                Optional.of(due.apply(node)).filter(_ -> term.shape().featureLevel() >= Warmth.LEVEL),
+                Optional.of(roster.reservedDiskBytes(node))
+                        .filter(_ -> term.shape().featureLevel() >= 7));
     }
 
     private SortedSet<ShardId> withTwoHolders(Set<ShardId> shards) {

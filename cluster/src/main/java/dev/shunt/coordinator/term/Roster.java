@@ -31,7 +31,6 @@ import java.util.SortedMap;
 import java.util.SortedSet;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
@@ -378,14 +377,16 @@ public final class Roster {
 
     /** Whether any node would be short of room after {@code moreBytes}. */
     public boolean isDiskFull(long moreBytes) {
-        Journal journal = term.state().journal();
-        long promised = journal.promisedDiskBytes();
-        ToLongFunction<NodeId> reserved = journal.reservedDiskBytes();
         return up.entrySet().stream()
                 .anyMatch(node -> node.getValue().pressure().freeDiskBytes()
-                        < Pressure.LEAST_FREE_DISK_BYTES
-                                + reservations.unspentBytes(promised, reserved.applyAsLong(node.getKey()))
-                                + moreBytes);
+                        < Pressure.LEAST_FREE_DISK_BYTES + reservedDiskBytes(node.getKey()) + moreBytes);
+    }
+
+    /** What the running migrations were promised on the node, and have not used yet. */
+    public long reservedDiskBytes(NodeId node) {
+        Journal journal = term.state().journal();
+        return reservations.unspentBytes(
+                journal.promisedDiskBytes(), journal.reservedDiskBytes().applyAsLong(node));
     }
 
     /** What running backfills have written to an average node, with the copies of other nodes' files. */

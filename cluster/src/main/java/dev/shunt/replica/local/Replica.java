@@ -86,6 +86,10 @@ public final class Replica {
         return files().map(files -> files.holds(checkpoint)).orElse(checkpoint.equals(CheckpointId.ORIGIN));
     }
 
+    public boolean lacks(RunFile file) {
+        return files().filter(files -> files.has(file)).isEmpty();
+    }
+
     public void markLagging(boolean peerIsBehind) {
         lagging = peerIsBehind;
     }

@@ -15,6 +15,7 @@ public final class SimulatedDisk {
     private final SortedMap<ShardId, Copy> copies = new TreeMap<>();
     private final SortedMap<LoadFile.Name, byte[]> loadFiles =
             new TreeMap<>(Comparator.comparingLong(LoadFile.Name::load).thenComparingInt(LoadFile.Name::number));
+    private final SimulatedCache cache = new SimulatedCache();
     private Set<ShardId> refused = Set.of();
     private boolean full;
     private long backfillBytes;
@@ -24,6 +25,10 @@ public final class SimulatedDisk {
 
     public SortedMap<ShardId, Copy> copies() {
         return Collections.unmodifiableSortedMap(copies);
+    }
+
+    public SimulatedCache cache() {
+        return cache;
     }
 
     public boolean holds(ShardId shard, CheckpointId checkpoint) {

@@ -176,6 +176,16 @@ public final class SimulatedReplicas implements ShardReplicas {
     public void spareTheNetwork(boolean spare) {}
 
     @Override
+    public long bytesOf(ShardId shard) {
+        return disk.cache().shardBytes();
+    }
+
+    @Override
+    public CompletableFuture<Boolean> readAhead(Set<ShardId> shards, Set<ShardId> sharing) {
+        return disk.cache().readAhead(world, shards, sharing);
+    }
+
+    @Override
     public Set<ShardId> present() {
         return new TreeSet<>(disk.copies().keySet());
     }

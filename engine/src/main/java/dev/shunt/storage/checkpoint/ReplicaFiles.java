@@ -355,6 +355,16 @@ public final class ReplicaFiles {
         });
     }
 
+    /** Deletes the files of a copy that was given up, though they may be pinned for a checkpoint that is not staged. */
+    public synchronized void deleteUnnamed(Collection<RunFile> files) {
+        Set<RunFile> named = namedFiles();
+        for (RunFile file : files) {
+            if (!named.contains(file) && flushed.remove(file.name(), file)) {
+                CheckedFiles.run(file.name(), () -> folder.delete(file.name()));
+            }
+        }
+    }
+
     /** A file that neither a manifest nor another pin names may be on its way out, so ask {@link #recover} about such a one. */
     public Pin pin(Collection<RunFile> files) {
         return pinNames(files.stream().map(RunFile::name).toList());

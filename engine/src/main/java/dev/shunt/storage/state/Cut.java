@@ -169,7 +169,7 @@ public final class Cut {
 
     private Optional<Filed> writeFile(
             List<Merge> merges, Map<Space, SpaceContents> spaces, Map<Manifest.Section, Set<Space>> sections) {
-        try (NewFile file = maker.create(pins, () -> {})) {
+        try (NewFile file = maker.create(pins, _ -> {})) {
             var writer = maker.writerOf(file);
             merges.forEach(merge -> merge.writeTo(writer, work));
             // A section names its files, and leaves their lengths and checksums to the manifest.

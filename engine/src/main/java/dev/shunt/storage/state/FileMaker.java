@@ -3,7 +3,6 @@ package dev.shunt.storage.state;
 import dev.shunt.storage.checkpoint.Pin;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.trace.RunFormat;
-import dev.shunt.trace.files.CheckedFiles;
 import dev.shunt.trace.files.NewFile;
 import dev.shunt.trace.files.RunFile;
 import dev.shunt.trace.files.RunFileWriter;
@@ -41,14 +40,14 @@ public final class FileMaker {
     }
 
     /** The file stays for as long as the pin, which is the caller's to close even if this fails. */
-    NewFile create(Consumer<Pin> keeper, CheckedFiles.Action beforeWrite) {
-        return create(keeper, false, beforeWrite);
+    NewFile create(Consumer<Pin> keeper, NewFile.WriteCheck check) {
+        return create(keeper, false, check);
     }
 
-    NewFile create(Consumer<Pin> keeper, boolean temporary, CheckedFiles.Action beforeWrite) {
+    NewFile create(Consumer<Pin> keeper, boolean temporary, NewFile.WriteCheck check) {
         String name = prefix + "-" + count.incrementAndGet() + ".runs";
         keeper.accept(replica.pin(name));
-        return new NewFile(replica.checked(), name, temporary, beforeWrite);
+        return new NewFile(replica.checked(), name, temporary, check);
     }
 
     RunFileWriter writerOf(NewFile file) {

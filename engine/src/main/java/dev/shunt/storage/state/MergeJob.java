@@ -47,20 +47,17 @@ final class MergeJob implements AutoCloseable {
     private List<FileRun> write(Runnable deferral) {
         work.check();
         long bytes = merges.stream().mapToLong(Merge::bytes).sum();
-        try {
-            if (resources.mergingBytes().addAndGet(bytes) > resources.diskBytesForMerges()) {
-                throw new WorkFailure.DiskError("of a merge", new ReserveReachedException());
-            }
-            try (NewFile file = files.create(pins, () -> {
-                deferral.run();
-                resources.checkRoomForTheLog();
-            })) {
-                var writer = files.writerOf(file);
-                merges.forEach(merge -> merge.writeTo(writer, work));
-                return writer.finish();
-            }
-        } finally {
-            resources.mergingBytes().addAndGet(-bytes);
+        try (DiskAccount.Promise room = resources
+                        .disk()
+                        .forAMerge(bytes)
+                        .orElseThrow(() -> new WorkFailure.DiskError("of a merge", new ReserveReachedException()));
+                NewFile file = files.create(pins, next -> {
+                    deferral.run();
+                    room.wrote(next);
+                })) {
+            var writer = files.writerOf(file);
+            merges.forEach(merge -> merge.writeTo(writer, work));
+            return writer.finish();
         }
     }
 

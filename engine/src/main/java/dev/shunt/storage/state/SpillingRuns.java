@@ -102,7 +102,7 @@ final class SpillingRuns implements RunStore {
     }
 
     private NewFile createFile() {
-        NewFile file = files.create(pins, !sendsAhead, checkRoom);
+        NewFile file = files.create(pins, !sendsAhead, _ -> checkRoom.run());
         unfinished.add(file);
         if (closed) {
             file.close();

@@ -12,7 +12,6 @@ import java.util.function.LongSupplier;
  * What all the shards that one node leads share.
  *
  * @param smallMerges for those that take milliseconds; lookups get slower while they wait
- * @param mergingBytes what the merges under way may write
  * @param unsavedBytes of sealed runs on the heap that no file holds; only whoever schedules work can keep this in bounds
  * @param pinnedBytes of runs on the heap that only snapshots keep alive; only whoever holds those can
  * @param backfillBytes of the files that running backfills have written
@@ -21,8 +20,7 @@ public record StateResources(
         Sizes sizes,
         Executor smallMerges,
         Executor largeMerges,
-        LongSupplier freeDiskBytes,
-        AtomicLong mergingBytes,
+        DiskAccount disk,
         AtomicLong unsavedBytes,
         AtomicLong pinnedBytes,
         AtomicLong backfillBytes) {
@@ -36,15 +34,14 @@ public record StateResources(
     public static final long SMALL_BUILD_BYTES = 16 << 20;
 
     /** A node that cannot write its log exits. */
-    private static final long BYTES_LEFT_TO_THE_LOG = 32 << 20;
+    static final long BYTES_LEFT_TO_THE_LOG = 32 << 20;
 
     public StateResources(Sizes sizes, Executor smallMerges, Executor largeMerges, LongSupplier freeDiskBytes) {
         this(
                 sizes,
                 smallMerges,
                 largeMerges,
-                freeDiskBytes,
-                new AtomicLong(),
+                new DiskAccount(freeDiskBytes),
                 new AtomicLong(),
                 new AtomicLong(),
                 new AtomicLong());
@@ -60,16 +57,9 @@ public record StateResources(
         return WorkContext.ofNode(Long.MAX_VALUE, sizes);
     }
 
-    /** They leave enough for writes to go on. On a disk that is nearly full they still get some, as only they can free more. */
-    long diskBytesForMerges() {
-        long free = freeDiskBytes.getAsLong();
-        return Math.max(free - LEAST_FREE_BESIDE_BUILDS, free / 4);
-    }
-
     /** For the files of a backfill that starts now, whatever its estimate was. */
     CheckedFiles.Action checkOfRoomForWriters() {
-        long least = Math.clamp(
-                freeDiskBytes.getAsLong() - SMALL_BUILD_BYTES, BYTES_LEFT_TO_THE_LOG, LEAST_FREE_BESIDE_BUILDS);
+        long least = Math.clamp(disk.freeBytes() - SMALL_BUILD_BYTES, BYTES_LEFT_TO_THE_LOG, LEAST_FREE_BESIDE_BUILDS);
         return () -> checkFree(least);
     }
 
@@ -78,7 +68,7 @@ public record StateResources(
     }
 
     private void checkFree(long least) throws ReserveReachedException {
-        if (freeDiskBytes.getAsLong() < least) {
+        if (disk.freeBytes() < least) {
             throw new ReserveReachedException();
         }
     }

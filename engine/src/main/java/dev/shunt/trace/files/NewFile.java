@@ -1,6 +1,7 @@
 package dev.shunt.trace.files;
 
 import dev.shunt.value.ByteWriter;
+import java.io.IOException;
 import java.util.Arrays;
 import java.util.zip.CRC32C;
 
@@ -13,9 +14,14 @@ public final class NewFile implements AutoCloseable {
 
     private static final int MOST_BUFFER_BYTES = 64 * PAGE_BYTES;
 
+    /** It may refuse a write. */
+    public interface WriteCheck {
+        void before(int bytes) throws IOException;
+    }
+
     private final CheckedFiles files;
     private final String name;
-    private final CheckedFiles.Action beforeWrite;
+    private final WriteCheck check;
     private final Folder.Output output;
     private final CRC32C checksum = new CRC32C();
     private final ByteWriter pageChecksums = new ByteWriter();
@@ -24,11 +30,11 @@ public final class NewFile implements AutoCloseable {
     private long written;
     private RunFile finished;
 
-    /** The caller has pinned the name. {@code beforeWrite} may refuse a write. */
-    public NewFile(CheckedFiles files, String name, boolean temporary, CheckedFiles.Action beforeWrite) {
+    /** The caller has pinned the name. */
+    public NewFile(CheckedFiles files, String name, boolean temporary, WriteCheck check) {
         this.files = files;
         this.name = name;
-        this.beforeWrite = beforeWrite;
+        this.check = check;
         output = CheckedFiles.call(
                 name,
                 () -> temporary
@@ -76,7 +82,7 @@ public final class NewFile implements AutoCloseable {
     }
 
     private void write(byte[] bytes, int length) {
-        CheckedFiles.run(name, beforeWrite);
+        CheckedFiles.run(name, () -> check.before(length));
         CheckedFiles.run(name, () -> output.append(bytes, 0, length));
         checksum.update(bytes, 0, length);
         written += length;
