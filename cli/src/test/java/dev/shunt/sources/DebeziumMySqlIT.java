@@ -54,6 +54,7 @@ class DebeziumMySqlIT {
 
     private static KafkaBroker broker;
     private static KafkaConnect connect;
+    private static String here;
     private static SourceRig rig;
     private static MySql mysql;
     private static String connector;
@@ -85,6 +86,7 @@ class DebeziumMySqlIT {
                 + "CREATE TABLE defaulted (id INT PRIMARY KEY, v INT, due DATE NOT NULL DEFAULT '2001-02-03');"
                 + "CREATE TABLE undated (id INT PRIMARY KEY, due DATE); CREATE TABLE keyless (id INT, v INT);"
                 + "CREATE TABLE stamped (id INT, v INT, due TIMESTAMP); CREATE TABLE mended (id INT PRIMARY KEY, v INT, due DATE);"
+                + "CREATE TABLE widened (id INT PRIMARY KEY, v INT /* widened */);"
                 + "CREATE TABLE rejecting (id INT, v INT); CREATE TABLE busy (id INT, v INT);";
         there(
                 graph + forEachTable("INSERT INTO %s VALUES (1, 1);")
@@ -102,13 +104,15 @@ class DebeziumMySqlIT {
                     i * 1.505, if(i > 50, 's', 'l'), '09:30:00.25', 1999, rand() * pow(10, i % 60 - 30),
                     elt(i % 3, 'null', json_object('at', now(), 'n', json_array(1e10 * rand(), 1.50, ~0, 'é"'))), i % 2, i / 10 FROM s""");
         there("""
+                ALTER TABLE widened ADD due DATE NOT NULL DEFAULT '2001-02-03'; SET sql_mode = ''; INSERT INTO widened VALUES (1, 1, '0000-00-00');
                 ALTER TABLE stamped MODIFY due DATETIME(3); INSERT INTO stamped VALUES (1, 1, NULL);
                 ALTER TABLE mended ADD unfollowed DATE FIRST; INSERT INTO mended (id, v) VALUES (1, 1)""");
         connect.connect(connector, mysql);
         rig = new SourceRig(LocalCluster.start(own, 1));
-        rig.cluster.apply(SourceRig.REJECTS + graph.replaceFirst("(rounded .*?, v) INT", "$1 FLOAT8") + """
+        here = SourceRig.REJECTS + graph.replaceFirst("(rounded .*?, v) INT", "$1 FLOAT8") + """
                 CREATE TABLE typed (bytes TEXT, name TEXT, at TIMESTAMPTZ, n BIGINT, price NUMERIC(9, 2), size TEXT, opens TIME,
-                    born INT, ratio FLOAT8, doc JSONB, flag BOOLEAN, share REAL, PRIMARY KEY (bytes, size, name, at));""");
+                    born INT, ratio FLOAT8, doc JSONB, flag BOOLEAN, share REAL, PRIMARY KEY (bytes, size, name, at));""";
+        rig.cluster.apply(here);
     }
 
     @AfterParameterizedClassInvocation
@@ -308,6 +312,19 @@ class DebeziumMySqlIT {
         declare("undated");
         rig.await("undated", State.STOPPED, "change that value there");
         rig.awaitRows("TABLE undated");
+    }
+
+    @Test
+    void norDoesOneInANewColumn() {
+        follow("widened");
+
+        assertThat(rig.tryToApply(here.replace("/* widened */", ", due DATE"), false))
+                .get()
+                .asString()
+                .contains("change that value there");
+
+        there("UPDATE widened SET v = 2");
+        rig.awaitRows("TABLE widened", "1 2");
     }
 
     @Test

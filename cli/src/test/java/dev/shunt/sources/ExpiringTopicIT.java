@@ -53,8 +53,9 @@ class ExpiringTopicIT {
             rig.awaitRows("SELECT clicks > 0 FROM gone", "t");
 
             assertThat(rig.cluster.shunt("reset-source", "clicks").exit()).isZero();
-            rig.awaitRows("SELECT count(*) > 0, bool_and(reason LIKE '%behind the retention%') FROM rejects", "t t");
             rig.await("clicks", State.STREAMING, "");
+            producer.send(record("clicks", -2, start.minusSeconds(7200))).get();
+            rig.awaitRows("SELECT count(*), bool_and(reason LIKE '%behind the retention%') FROM rejects", "1 t");
             rig.apply(GRAPH.formatted(", page TEXT"), sources);
             rig.await("clicks", State.STREAMING, "");
             producer.send(record("clicks", -1, Instant.now().plusSeconds(3600))).get();

@@ -251,7 +251,9 @@ class KafkaSourceIT {
         send("rounding", null, "{\"id\": 2, \"rate\": 2.3456, \"fee\": 2}");
         rig.awaitRows("SELECT rate FROM rounding ORDER BY id", "1.23", "2.35");
 
-        edit("rate NUMERIC(10, 2)", "rate NUMERIC(12, 4)");
+        graph = graph.replace("rate NUMERIC(10, 2)", "rate NUMERIC(12, 4)");
+        assertThat(rig.tryToApply(graph, false)).get().asString().contains("no longer has its oldest records");
+        assertThat(rig.tryToApply(graph, true)).isEmpty();
         rig.await("source", State.STOPPED, "rounded off their rate");
         rig.admin.resetSource("source");
         rig.await("source", State.STOPPED, "row (1) of rounding: it is no longer in the topic");

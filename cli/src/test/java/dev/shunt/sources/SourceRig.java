@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import dev.shunt.admin.MigrationApi.ApplyReply;
 import dev.shunt.admin.MigrationApi.ApplyRequest;
 import dev.shunt.admin.MigrationApi.PlanRequest;
+import dev.shunt.admin.Problem;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.SourceStatus.State;
@@ -65,6 +66,21 @@ final class SourceRig implements AutoCloseable {
                 admin.apply(ApplyRequest.of(plan, UUID.randomUUID().toString(), System.getProperty("user.name")));
         MigrationReport outcome = admin.follow(reply.migration().orElseThrow(() -> new AssertionError(reply)), _ -> {});
         assertThat(outcome.phase()).as(outcome.detail()).isEqualTo(Phase.DONE);
+    }
+
+    /** Changes only the graph, and gives the reason if that is refused or rolled back. */
+    Optional<String> tryToApply(String graph, boolean allowsDataLoss) {
+        var plan = new PlanRequest(
+                List.of(new SourceFile("graph.sql", graph)),
+                new PlanOptions(false, false, allowsDataLoss, Optional.empty()));
+        ApplyReply reply =
+                admin.apply(ApplyRequest.of(plan, UUID.randomUUID().toString(), System.getProperty("user.name")));
+        return reply.problem()
+                .map(Problem::message)
+                .or(() -> reply.migration()
+                        .map(begun -> admin.follow(begun, _ -> {}))
+                        .filter(outcome -> outcome.phase() != Phase.DONE)
+                        .map(MigrationReport::detail));
     }
 
     /** Sees only what can be read already. */

@@ -24,6 +24,8 @@ import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A table changes while it follows PostgreSQL. */
 class SourceTableChangesIT {
@@ -133,6 +135,93 @@ class SourceTableChangesIT {
         rig.awaitRows("SELECT count(*) FROM users WHERE open IN ('t', 'f')", "301");
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '"', textBlock = """
+            CHAR(6) | CHAR(6) | TEXT   | 'AMS'  | 'LHR'
+            CHAR(8) | INT     | TEXT   | '12'   | '13'
+            BOOLEAN | BOOLEAN | TEXT   | true   | false
+            FLOAT8  | REAL    | FLOAT8 | 0.1    | 0.3
+            """)
+    void aKeyOfAnotherTypeDoublesNoRow(String there, String before, String after, String kept, String deleted) {
+        String table = "CREATE TABLE t (k %s PRIMARY KEY, n INT);";
+        follow(
+                table.formatted(there) + "INSERT INTO t VALUES (%s, 1), (%s, 2)".formatted(kept, deleted),
+                table.formatted(before));
+
+        edit(table.formatted(after));
+        origin.execute("UPDATE t SET n = 3 WHERE n = 1; DELETE FROM t WHERE n = 2");
+
+        rig.awaitSame(origin, "TABLE t");
+    }
+
+    @Test
+    void aKeyThatACastHasSpeltOtherwiseStopsTheSourceUntilItIsTextAgain() {
+        String table = "CREATE TABLE t (k %s PRIMARY KEY, n INT);";
+        follow(table.formatted("TEXT") + "INSERT INTO t VALUES ('007', 1)", table.formatted("TEXT"));
+
+        edit(table.formatted("INT"));
+        origin.execute("INSERT INTO t VALUES ('7', 2)");
+
+        rig.await("shop", State.STOPPED, "may be another row's");
+        rig.awaitRows("SELECT n FROM t", "1");
+        edit(table.formatted("TEXT"));
+        rig.awaitSame(origin, "TABLE t ORDER BY n");
+    }
+
+    @Test
+    void soDoesAColumnThatJoinsTheKeyAndDoesNotTellTheOriginsValuesApart() {
+        String table = "CREATE TABLE t (id INT NOT NULL, code %s NOT NULL, PRIMARY KEY (%s));";
+        follow(
+                table.formatted("TEXT UNIQUE", "id")
+                        + "ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, '007')",
+                table.formatted("INT", "id"));
+        for (int round = 0; round < 3; round++) {
+            origin.execute("UPDATE t SET id = id + 1");
+            rig.awaitSame(origin, "SELECT id FROM t");
+        }
+
+        edit(table.formatted("INT", "code"));
+        origin.execute("INSERT INTO t VALUES (9, '7')");
+
+        rig.await("shop", State.STOPPED, "may be another row's");
+        rig.awaitRows("SELECT id FROM t", "4");
+    }
+
+    @Test
+    void aFloatThatIsWidenedGetsItsDigitsBack() {
+        String table = "CREATE TABLE t (id INT PRIMARY KEY, v %s);";
+        follow(table.formatted("FLOAT8") + "INSERT INTO t VALUES (1, 1234567.891)", table.formatted("REAL"));
+
+        edit(table.formatted("FLOAT8"));
+
+        rig.awaitSame(origin, "TABLE t");
+    }
+
+    @Test
+    void whatAColumnRoundsAfterItWasNarrowedComesBackToo() {
+        String table = "CREATE TABLE t (id INT PRIMARY KEY, v NUMERIC%s);";
+        follow(table.formatted("") + "INSERT INTO t VALUES (1, 19.990000001)", table.formatted("(9, 4)"));
+        edit(table.formatted("(9, 2)"));
+        origin.execute("INSERT INTO t VALUES (2, 1.2345)");
+        rig.awaitRows("SELECT v FROM t WHERE id = 2", "1.23");
+
+        edit(table.formatted("(9, 4)"));
+
+        rig.awaitRows("SELECT v FROM t WHERE id = 2", "1.2345");
+    }
+
+    private void follow(String there, String here) {
+        origin.execute(there);
+        edit(here);
+        rig.declare(Map.of("shop", origin.source(Optional.empty(), "users", "t")));
+        rig.awaitSame(origin, "SELECT count(*) FROM t");
+        rig.await("shop", State.STREAMING, "");
+    }
+
+    private static void edit(String table) {
+        assertThat(rig.tryToApply(graph(FIRST) + table, false)).isEmpty();
+    }
+
     @Test
     void whatTheSourceCouldNotKeepEqualIsRefused() {
         assertThatThrownBy(() -> rig.admin.checkFollowedTables(
@@ -150,7 +239,7 @@ class SourceTableChangesIT {
     }
 
     @Test
-    void aTopicGoesOnFromItsPositionUnderANewKey() throws Exception {
+    void aTopicIsReadAgainUnderANewKey() throws Exception {
         String events = graph(FIRST) + "CREATE TABLE events (id %s, shop TEXT, PRIMARY KEY (%s));";
         try (var broker = new KafkaBroker(folder.resolve("kafka"));
                 Producer<String, String> producer = broker.producer(Map.of())) {
@@ -158,13 +247,11 @@ class SourceTableChangesIT {
             rig.apply(
                     events.formatted("INT", "id"),
                     Map.of("web", SourceRig.topic(broker, "events", SourceSpec.Format.JSON, Optional.empty())));
-            producer.send(new ProducerRecord<>("events", "{\"id\": 1}", "{\"id\": 1, \"shop\": \"a\"}"))
+            producer.send(new ProducerRecord<>("events", "{\"id\": 1, \"shop\": \"a\"}"))
                     .get();
-            producer.send(new ProducerRecord<>("events", "{\"id\": 2}", "{\"id\": 2, \"shop\": \"a\"}"))
+            producer.send(new ProducerRecord<>("events", "{\"id\": 2, \"shop\": \"a\"}"))
                     .get();
             rig.awaitRows("SELECT count(*) FROM events", "2");
-            // Reading the topic again would not bring the rows back.
-            broker.deleteRecordsBefore("events", 2);
 
             rig.cluster.apply(events.formatted("TEXT", "shop, id"));
             producer.send(new ProducerRecord<>(

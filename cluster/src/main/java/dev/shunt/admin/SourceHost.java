@@ -70,6 +70,9 @@ public interface SourceHost {
     /** Why a source so declared would halt at one of these tables, which it does not follow yet. Blocks while it asks the origin, if it can. */
     Optional<String> obstacleToCopying(String source, SourceSpec spec, List<Catalog.Writable> tables);
 
+    /** Why a source so declared could not read a table again, if it would have to after this change. Blocks while it asks the brokers. */
+    Optional<String> obstacleToReadingAgain(Map<String, SourceSpec> wanted, Catalog live, Catalog next);
+
     /** Without those that have been removed. Does not block. */
     Map<String, SourceSpec> declared();
 

@@ -113,6 +113,11 @@ final class NoSources implements SourceHost {
     }
 
     @Override
+    public Optional<String> obstacleToReadingAgain(Map<String, SourceSpec> wanted, Catalog live, Catalog next) {
+        return Optional.empty();
+    }
+
+    @Override
     public Map<String, SourceSpec> declared() {
         return Map.of();
     }

@@ -65,6 +65,8 @@ final class Freshness {
             case STARTING, STREAMING -> {
                 if (record.wasReset()) {
                     yield Optional.of(new Lapse(outlook, "was reset"));
+                } else if (state == State.STARTING && record.hasUnprovenEdit()) {
+                    yield Optional.of(new Lapse(outlook, "must read an edited table again"));
                 } else if (isLate(lagMillis)) {
                     yield Optional.of(new Lapse(outlook, "is behind its origin"));
                 } else if (state == State.STARTING && isLate(waited.toMillis())) {

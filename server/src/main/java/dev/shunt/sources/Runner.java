@@ -198,7 +198,8 @@ final class Runner {
     }
 
     /**
-     * A migration must not stop the source. PostgreSQL's is rolled back once the server is known to have its columns. Any other goes
+     * A migration must not stop the source. PostgreSQL's is rolled back once the server is known to have its columns, and so is
+     * one that {@link Halt#failsFill}. Any other goes
      * ahead, as the cause may be mended only after the swap: by the declaration that comes with it, or by a reset.
      */
     private Halt withoutFills(Halt halt, SourceSpec spec, List<Catalog.Writable> tables) {
@@ -207,9 +208,9 @@ final class Runner {
         }
         String why = "source %s cannot fill its new columns: %s".formatted(name, halt.getMessage());
         LOG.warn(why);
-        boolean hasBegun =
-                spec.kind() == SourceSpec.Kind.POSTGRES && activity.tables().containsAll(tables);
-        tables.forEach(table -> givenUp.put(table, hasBegun ? new ColumnFill.Failed(why) : new ColumnFill.Over()));
+        boolean fails = halt.failsFill()
+                || (spec.kind() == SourceSpec.Kind.POSTGRES && activity.tables().containsAll(tables));
+        tables.forEach(table -> givenUp.put(table, fails ? new ColumnFill.Failed(why) : new ColumnFill.Over()));
         return Halt.restarting(why);
     }
 

@@ -36,7 +36,6 @@ import dev.shunt.sources.kafka.TopicSample;
 import dev.shunt.sources.postgres.KeptSlots;
 import dev.shunt.sources.postgres.PostgresReader;
 import dev.shunt.sources.postgres.RangeSample;
-import dev.shunt.sources.sink.ChangedTable;
 import dev.shunt.sources.sink.Register;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.SourceBuffers;
@@ -93,11 +92,7 @@ public final class Sources implements SourceHost {
         this.withClock = withClock;
         this.database = database;
         register = new Register(database, sourceOffsets);
-        feeders = new Feeders(
-                register,
-                name -> Optional.ofNullable(runners.get(name))
-                        .filter(Runner::isStopped)
-                        .isPresent());
+        feeders = new Feeders(register, this::isStopped);
         expiry = new ExpiryService(
                 database,
                 new ExpiryLog(sourceOffsets),
@@ -289,16 +284,17 @@ public final class Sources implements SourceHost {
 
     @Override
     public List<SourceOffset> prepareSwap(List<DeclarationEdit> edits, Catalog live, Catalog next) {
-        List<ChangedTable> tables = ChangedTable.between(live, next);
-        UnaryOperator<Optional<SourceRecord>> told = record -> record.map(found -> after(tables, found));
+        var swap = new SourceEdits(live, next);
+        UnaryOperator<Optional<SourceRecord>> told = record -> record.map(swap::applyTo);
         var offsets = new TreeMap<String, SourceOffset>();
         edits.stream()
                 .filter(edit -> edit.kind() == DeclarationEdit.Kind.SOURCE)
                 .forEach(edit -> offsets.put(
                         edit.name(),
                         register.reserve(
-                                edit.name(), record -> redeclare(edit.name(), told.apply(record), edit.source()))));
-        for (String name : tables.isEmpty() ? List.<String>of() : register.names()) {
+                                edit.name(),
+                                record -> told.apply(redeclare(edit.name(), record, edit.source(), live)))));
+        for (String name : swap.changesTables() ? register.names() : List.<String>of()) {
             Optional<SourceRecord> record = register.read(name).record();
             if (!told.apply(record).equals(record)) {
                 offsets.computeIfAbsent(name, _ -> register.reserve(name, told));
@@ -309,21 +305,30 @@ public final class Sources implements SourceHost {
 
     @Override
     public boolean mustBeToldOf(Catalog live, Catalog next) {
-        List<ChangedTable> tables = ChangedTable.between(live, next);
+        var swap = new SourceEdits(live, next);
         return register.names().stream()
                 .flatMap(name -> register.read(name).record().stream())
-                .anyMatch(record -> !after(tables, record).equals(record));
+                .anyMatch(record -> !swap.applyTo(record).equals(record));
     }
 
-    private static SourceRecord after(List<ChangedTable> tables, SourceRecord before) {
-        SourceRecord record = before;
-        for (ChangedTable table : tables) {
-            record = table.applyTo(record);
-            if (table.isCopied() && record.spec().kind() == SourceSpec.Kind.POSTGRES) {
-                record = PostgresReader.withNewKey(table, record);
-            }
-        }
-        return record;
+    @Override
+    public Optional<String> obstacleToReadingAgain(Map<String, SourceSpec> wanted, Catalog live, Catalog next) {
+        var swap = new SourceEdits(live, next);
+        return new TreeMap<>(wanted)
+                .entrySet().stream()
+                        .flatMap(source -> register
+                                .read(source.getKey())
+                                .record()
+                                .flatMap(record -> swap.obstacleFor(
+                                        source.getKey(), record, source.getValue(), isStopped(source.getKey())))
+                                .stream())
+                        .findFirst();
+    }
+
+    private boolean isStopped(String source) {
+        return Optional.ofNullable(runners.get(source))
+                .filter(Runner::isStopped)
+                .isPresent();
     }
 
     @Override
@@ -382,7 +387,7 @@ public final class Sources implements SourceHost {
             changes.add(
                     "%s source %s.".formatted(wanted.isEmpty() ? "Remove" : live.isEmpty() ? "Add" : "Change", name));
             if (!request.dryRun()) {
-                register.update(name, record -> redeclare(name, record, wanted));
+                register.update(name, record -> redeclare(name, record, wanted, withClock.get()));
             }
         }
         return new SourceChanges(changes);
@@ -455,12 +460,13 @@ public final class Sources implements SourceHost {
         return new SourceChanges(changes);
     }
 
-    private Optional<SourceRecord> redeclare(String name, Optional<SourceRecord> record, Optional<SourceSpec> wanted) {
+    private Optional<SourceRecord> redeclare(
+            String name, Optional<SourceRecord> record, Optional<SourceSpec> wanted, Catalog live) {
         if (wanted.isEmpty()) {
             return record.map(SourceRecord::remove);
         }
         requireSameKind(name, record, wanted.get());
-        return Optional.of(record.map(found -> found.declare(wanted.get()))
+        return Optional.of(record.map(found -> found.declare(wanted.get(), live))
                 .orElse(SourceRecord.of(wanted.get(), register.version(name))));
     }
 

@@ -121,6 +121,8 @@ public final class Admissions {
             Function<PlannedChange, List<Blocker>> blockers,
             Spans spans) {
         ahead.giveWay();
-        return new AdmissionRun(means, journal, request, look, blockers, spans).judge();
+        return new AdmissionRun(means, journal, request, look, blockers, spans)
+                .judge()
+                .thenCompose(admission -> SourceRereads.unlessImpossible(admission, journal, request, term));
     }
 }

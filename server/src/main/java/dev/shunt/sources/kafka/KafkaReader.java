@@ -71,7 +71,7 @@ public final class KafkaReader {
                         new OriginReader(spec, clients, sink, fills).follow();
                     }
                 } catch (Halt halt) {
-                    if (halt.state() != State.STOPPED || !fills.hasRounded()) {
+                    if (halt.state() != State.STOPPED || halt.isLoss() || !fills.hasRounded()) {
                         throw halt;
                     }
                 }

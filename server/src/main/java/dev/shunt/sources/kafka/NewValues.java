@@ -6,6 +6,7 @@ import dev.shunt.dataflow.RowChange;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.SourceRecord;
+import dev.shunt.sources.sink.StaleRows;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.UnfilledRows;
 import dev.shunt.sources.sink.Unreadable;
@@ -40,6 +41,7 @@ final class NewValues implements UnfilledRows, AutoCloseable {
 
     private boolean hasExpiredRecords;
     private boolean hasLeftARow;
+    private Optional<StaleRows> stale = Optional.empty();
 
     NewValues(
             SourceRecord source,
@@ -92,18 +94,22 @@ final class NewValues implements UnfilledRows, AutoCloseable {
     }
 
     /** For when it has taken all the records that the table has. If others have expired, a row without a record keeps what it has. */
-    void endReading(boolean othersHaveExpired) {
+    void endReading(boolean othersHaveExpired, Optional<StaleRows> staleRows) {
+        // A record can be decoded and yet have been rejected, as for a NULL. Without a key it then has no row.
+        stale = staleRows.filter(_ -> !target.hasRowId());
         hasExpiredRecords = othersHaveExpired;
         absent.endReading();
     }
 
-    /** See {@link AbsentFields#doubt}. */
+    /** Present if the source follows an origin. No comparison has looked at these columns yet, and a record can hide what it has lost. */
     Optional<Doubt> doubt() {
         return absent.doubt()
                 .or(() -> Optional.<Doubt>of(new Doubt.OfNulls(
                                 "the records of some rows of %s have expired, so nothing tells their %s"
                                         .formatted(target.name(), String.join(", ", target.namesAt(columns)))))
-                        .filter(_ -> hasLeftARow && followsOrigin));
+                        .filter(_ -> hasLeftARow))
+                .or(() -> Optional.of(new Doubt.OfACopy()))
+                .filter(_ -> followsOrigin);
     }
 
     @Override
@@ -111,13 +117,22 @@ final class NewValues implements UnfilledRows, AutoCloseable {
         values.put(change.key(), WRITTEN);
     }
 
+    /** Whether the stream has written or deleted the row with this one's key since the reading. */
+    boolean isWritten(Object[] keyRow) {
+        return Arrays.equals(values.get(target.delete(keyRow).key()), WRITTEN);
+    }
+
     @Override
     public Object[] complete(Object[] row) {
-        byte[] known = values.get(target.delete(row).key());
+        RowChange key = target.delete(row);
+        byte[] known = values.get(key.key());
         if (known == null && hasExpiredRecords) {
             hasLeftARow = true;
             return row;
-        } else if (known == null || known.length == 0) {
+        } else if (known == null
+                || known.length == 0
+                || (!Arrays.equals(known, WRITTEN)
+                        && stale.filter(rows -> rows.mayHold(key)).isPresent())) {
             throw Halt.stopped("the topic does not tell the new columns of every row of " + target.name());
         }
         Object[] completed = row.clone();

@@ -131,7 +131,12 @@ final class OriginLook implements AutoCloseable {
             return true;
         }
         ofAFill = ofAFill.or(() -> {
-            var filled = List.of(describe(sink.landedRows(table, true), doubt));
+            TableRows rows = sink.landedRows(table, true);
+            var filled = List.of(
+                    doubt instanceof Doubt.OfACopy
+                            ? new OriginTables.Table(
+                                    rows, topicOf(rows), Optional.empty(), Need.NOTHING, Halt::failingFill)
+                            : describe(rows, doubt));
             return Optional.of(new Comparison(sink.name(), new OriginTables(origin.get(), filled), progress, 0));
         });
         Comparison comparison = ofAFill.orElseThrow();

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.ExecutionException;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import org.apache.kafka.clients.admin.Admin;
 import org.apache.kafka.clients.admin.Config;
 import org.apache.kafka.clients.admin.DescribeConfigsOptions;
@@ -66,6 +67,12 @@ final class TopicAdmin implements AutoCloseable {
     /** A consumer would answer from what it heard up to five minutes ago. */
     int partitionCountOf(String topic) {
         return describe(topic).partitions().size();
+    }
+
+    List<TopicPartition> partitionsOf(String topic) {
+        return IntStream.range(0, partitionCountOf(topic))
+                .mapToObj(number -> new TopicPartition(topic, number))
+                .toList();
     }
 
     private TopicDescription describe(String topic) {
@@ -154,6 +161,13 @@ final class TopicAdmin implements AutoCloseable {
 
     long beginningOf(TopicPartition partition) {
         return offsetsOf(List.of(partition), OffsetSpec.earliest()).get(partition);
+    }
+
+    /** Whether its oldest record was sent before this time, so that retention has taken none from then on. */
+    boolean hasRecordBefore(TopicPartition partition, long millis) {
+        long later =
+                offsetsOf(List.of(partition), OffsetSpec.forTimestamp(millis)).get(partition);
+        return beginningOf(partition) < (later < 0 ? endsOf(List.of(partition)).get(partition) : later);
     }
 
     private Map<TopicPartition, Long> offsetsOf(Collection<TopicPartition> partitions, OffsetSpec which) {

@@ -1,12 +1,17 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.database.ScratchMap;
+import dev.shunt.dataflow.RowChange;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Sink;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
+import dev.shunt.value.RowCodec;
 import dev.shunt.value.RowCursor;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -29,6 +34,7 @@ final class TopicFill implements AutoCloseable {
     private static final Duration STEP = Duration.ofMillis(400);
     private static final Duration POLL = Duration.ofMillis(100);
     private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final int KEYS_PER_LOOKUP = 1_000;
 
     private final Sink sink;
     private final Target target;
@@ -37,6 +43,11 @@ final class TopicFill implements AutoCloseable {
     private final boolean isInSight;
     private final boolean mayExpire;
     private Optional<RowCursor> rows = Optional.empty();
+    /** By key, the rows that could not be filled as they are due. Totals over the new columns would count their defaults. */
+    private Optional<ScratchMap> due = Optional.empty();
+    /** Those before this key have gone. */
+    private byte[] dueFrom = {};
+
     private long alignedAtMillis;
     private boolean hasWrittenAll;
     private long count;
@@ -65,10 +76,11 @@ final class TopicFill implements AutoCloseable {
 
     String describe() {
         return String.format(
-                Locale.ROOT,
-                rows.isEmpty() ? "; %,d records of %s read again" : "; %,d rows of %s filled",
-                count,
-                target.name());
+                        Locale.ROOT,
+                        rows.isEmpty() ? "; %,d records of %s read again" : "; %,d rows of %s filled",
+                        count,
+                        target.name())
+                + (hasWrittenAll && due.isPresent() ? ", and those that are due must expire first" : "");
     }
 
     /**
@@ -83,7 +95,7 @@ final class TopicFill implements AutoCloseable {
         } else if (rows.isPresent()) {
             write(rows.get(), until, position, isProved);
         } else if (readUpTo(position.tables().get(target.id()), until)) {
-            values.endReading(!isInSight && hasExpiredRecords());
+            values.endReading(!isInSight && hasExpiredRecords(), sink.record().staleRows());
             rows = Optional.of(sink.scanToFill(target, values));
             alignedAtMillis = System.currentTimeMillis();
             count = 0;
@@ -107,6 +119,7 @@ final class TopicFill implements AutoCloseable {
         // Compaction may have taken a row's record in favour of one that the stream had yet to bring.
         boolean isDone = hasWrittenAll
                 && sink.currentAtMillis() >= alignedAtMillis
+                && haveDueRowsGone(until)
                 && values.doubt()
                         .map(doubt -> !sink.hasPending() && isProved.test(target, doubt))
                         .orElse(true);
@@ -116,6 +129,27 @@ final class TopicFill implements AutoCloseable {
         if (isDone || sink.hasPending()) {
             sink.commit(position);
         }
+    }
+
+    private boolean haveDueRowsGone(long until) {
+        while (due.isPresent() && System.nanoTime() - until < 0) {
+            var keys = new ArrayList<Object[]>();
+            Map.Entry<byte[], byte[]> next = due.get().ceiling(dueFrom);
+            while (next != null && keys.size() < KEYS_PER_LOOKUP) {
+                keys.add(RowCodec.decode(next.getValue()));
+                next = due.get().ceiling(Arrays.copyOf(next.getKey(), next.getKey().length + 1));
+            }
+            keys.removeIf(values::isWritten);
+            if (sink.firstCommitted(target, keys).isPresent()) {
+                return false;
+            } else if (next == null) {
+                due.get().close();
+                due = Optional.empty();
+            } else {
+                dueFrom = next.getKey();
+            }
+        }
+        return due.isEmpty();
     }
 
     /** It waits for the stream for the same reason as {@link #write} does. */
@@ -131,7 +165,11 @@ final class TopicFill implements AutoCloseable {
 
     private void fill(Object[] row) {
         try {
-            sink.fill(target.upsert(row), target.upsert(values.complete(row)));
+            RowChange old = target.upsert(row);
+            if (!sink.fill(old, target.upsert(values.complete(row))) && !isInSight && target.hasTotals()) {
+                due = due.or(() -> Optional.of(sink.scratchMap()));
+                due.orElseThrow().put(old.key(), RowCodec.encode(target.onlyKeyOf(row)));
+            }
             count++;
         } catch (Unreadable why) {
             throw Halt.stopped(
@@ -183,6 +221,7 @@ final class TopicFill implements AutoCloseable {
     public void close() {
         rows.ifPresent(RowCursor::close);
         values.close();
+        due.ifPresent(ScratchMap::close);
         Clients.close(consumer);
     }
 }

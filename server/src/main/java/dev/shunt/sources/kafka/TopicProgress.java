@@ -157,6 +157,18 @@ final class TopicProgress {
     }
 
     void lookForHoles(TopicPartition partition, List<ConsumerRecord<byte[], byte[]>> records, long reached) {
+        replay.flatMap(Replay::position).ifPresent(old -> {
+            // A tombstone that compaction took from here on is lost to the old rows, however recently this reading
+            // began.
+            long from = Math.max(next.get(partition.partition()), old.next().getOrDefault(partition.partition(), 0L));
+            holes.look(
+                    partition,
+                    from,
+                    reached,
+                    records.stream().filter(record -> record.offset() >= from).toList(),
+                    cleanup,
+                    Math.max(old.begunAtMillis(), sink.currentAtMillis()));
+        });
         long currentAtMillis = Math.max(start.begunAtMillis(), sink.currentAtMillis());
         holes.look(partition, next.get(partition.partition()), reached, records, cleanup, currentAtMillis);
     }
@@ -181,8 +193,8 @@ final class TopicProgress {
             }));
         } else if (aim == null || aim.wanted.contains(record.offset())) {
             apply(record).ifPresent(why -> {
-                writer.reject(record, why);
                 replay.ifPresent(again -> again.keepRowOf(record));
+                writer.reject(record, why);
             });
         }
     }

@@ -14,7 +14,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.kafka.clients.consumer.Consumer;
 import org.apache.kafka.clients.consumer.ConsumerRecord;
 import org.apache.kafka.clients.consumer.ConsumerRecords;
@@ -25,7 +24,7 @@ import org.apache.kafka.common.TopicPartition;
 /**
  * One run of a source that promises only its topics' records.
  *
- * <p>After a reset, or when a table has gained a column or widened one that had rounded values, and {@link TopicFills} cannot take it, a topic is read again from its
+ * <p>After a reset, or when a table has gained a column or has one to read again, and {@link TopicFills} cannot take it, a topic is read again from its
  * beginning. That replay is one transaction, up to where the topics ended when it began, so the tables never go back in time.
  *
  * <p>From the first record that is part of one of Kafka's transactions, it reads only up to the cuts that a {@link Scout} finds, and
@@ -81,25 +80,37 @@ final class TopicReader {
             KafkaReader.requireNoRows(sink, target, topic);
         }
         List<String> added = start.next().isEmpty() ? List.of() : sink.addedColumns(target);
-        boolean lacksExpired = !added.isEmpty() && !cleanup.keepsEveryKey() && hasLostItsBeginning(topic);
+        List<String> widened = start.next().isEmpty() ? List.of() : sink.widenedColumns(target);
+        List<String> lacking = Lists.concatenate(added, widened);
+        boolean isShortened =
+                !lacking.isEmpty() && !TopicHistory.shortened(admin, topic).isEmpty();
+        boolean lacksExpired = !added.isEmpty() && isShortened;
         // The rows of an earlier release are in doubt as a whole, and not only in a new column.
         if (lacksExpired && sink.inheritedRows(target).isPresent()) {
             throw Halt.stopped(("topic %s no longer has its oldest records, so their rows cannot be given their %s;"
                             + " drop that again, or run shunt reset-source to fill it from the records that are left")
                     .formatted(topic, String.join(", ", added)));
         }
-        List<String> widened = start.next().isEmpty() ? List.of() : sink.widenedColumns(target);
-        if (!widened.isEmpty() && !cleanup.keepsEveryKey() && hasLostItsBeginning(topic)) {
+        if (!widened.isEmpty() && sink.hasUnprovenKey(target) && (isShortened || sink.hadLostRecords(target))) {
+            throw Halt.stopped(
+                    ("topic %s no longer has its oldest records, so their rows cannot be given the new key of %s;"
+                                    + " copy what you need to a table of your own, and run shunt reset-source, which deletes those rows")
+                            .formatted(topic, target.name()));
+        } else if (!widened.isEmpty() && isShortened) {
             throw Halt.stopped(("topic %s no longer has its oldest records, so their rows cannot get back what was"
-                            + " rounded off their %s; have those rows sent again, or name a table of rejects to list them,"
+                            + " rounded off their %s, or spelt otherwise; have those rows sent again, or name a table of rejects to list them,"
                             + " and run shunt reset-source")
                     .formatted(topic, String.join(", ", widened)));
+        } else if (lacksExpired && sink.record().distrusts(target)) {
+            throw Halt.stopped(
+                    ("topic %s no longer has its oldest records, so their rows cannot be read in the new envelope;"
+                                    + " run shunt reset-source to read what is left over them")
+                            .formatted(topic));
         }
-        List<String> lacking = Lists.concatenate(added, widened);
         if (!sink.record().wasReset() && (lacking.isEmpty() || fills.takes(target) || fills.takesRounded(target))) {
             return new TopicProgress(spec, sink, target, cleanup, start, holes);
         }
-        if (lacksExpired) {
+        if (lacksExpired || Replay.goesOnFromItsPosition(sink, target, cleanup)) {
             requireNoneLost(start);
         }
         replaying = true;
@@ -127,15 +138,10 @@ final class TopicReader {
         return progress;
     }
 
-    private boolean hasLostItsBeginning(String topic) {
-        return consumer.beginningOffsets(partitionsOf(topic), PATIENCE).values().stream()
-                .anyMatch(offset -> offset > 0);
-    }
-
     /** Reading a topic again from what is left of it would pass over records that expired unread. */
     private void requireNoneLost(Offsets.Topic read) {
         var lost = new HashMap<TopicPartition, Long>();
-        consumer.beginningOffsets(partitionsOf(read.name()), PATIENCE).forEach((partition, first) -> {
+        consumer.beginningOffsets(admin.partitionsOf(read.name()), PATIENCE).forEach((partition, first) -> {
             long next = read.next().getOrDefault(partition.partition(), 0L);
             if (next < first) {
                 lost.put(partition, next);
@@ -253,13 +259,7 @@ final class TopicReader {
 
     private List<TopicPartition> allPartitions() {
         return topics.keySet().stream()
-                .flatMap(topic -> partitionsOf(topic).stream())
-                .toList();
-    }
-
-    private List<TopicPartition> partitionsOf(String topic) {
-        return IntStream.range(0, admin.partitionCountOf(topic))
-                .mapToObj(number -> new TopicPartition(topic, number))
+                .flatMap(topic -> admin.partitionsOf(topic).stream())
                 .toList();
     }
 

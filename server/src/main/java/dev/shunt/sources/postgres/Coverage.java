@@ -1,6 +1,7 @@
 package dev.shunt.sources.postgres;
 
 import dev.shunt.value.Since;
+import dev.shunt.value.Type;
 import java.util.Collection;
 import java.util.Collections;
 import java.util.Comparator;
@@ -63,6 +64,17 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
     /** One from a backup of format 2 has no columns, so its table is copied again. */
     Coverage {
         columns = Objects.requireNonNullElse(columns, Map.of());
+    }
+
+    /** Whether this type has had a value of its own for each of the column's on the server, unless it has rounded one. */
+    boolean isToldApartBy(Type here, String column) {
+        String there = structure.map(known -> known.types().get(column)).orElse("");
+        return here.kind().textual()
+                || Stream.of(Type.Kind.values())
+                        .filter(kind -> kind == here.kind()
+                                || (kind.integral() && here.kind().integral()))
+                        .anyMatch(kind -> there.equals(OriginCatalog.digestOf(
+                                Integer.toString(kind.descriptor().oid()))));
     }
 
     Map<Long, Long> attachments() {

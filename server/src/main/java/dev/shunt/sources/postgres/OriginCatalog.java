@@ -111,6 +111,11 @@ record OriginCatalog(Connection connection, String publication) {
                         JOIN pg_attribute f ON f.attrelid = typrelid AND f.attnum > 0 AND NOT f.attisdropped) marks (mark)) END)
             FROM pg_attribute a WHERE attrelid = ?::oid AND attnum > 0""";
 
+    /** For a type as {@link #COLUMNS} gives it. One of the server's own is just its number. */
+    static String digestOf(String type) {
+        return UUID.nameUUIDFromBytes(type.getBytes(UTF_8)).toString();
+    }
+
     /** {@code name} is the table's in the declaration. Partitions that {@code earlier} lacks are new. */
     Coverage.Reading read(long oid, String name, Coverage earlier) throws SQLException {
         String table = Long.toString(oid);
@@ -185,9 +190,7 @@ record OriginCatalog(Connection connection, String publication) {
         for (String[] column : columns) {
             numbers.put(column[0], Integer.parseInt(column[1]));
             if (!column[2].isEmpty()) {
-                types.put(
-                        column[0],
-                        UUID.nameUUIDFromBytes(column[2].getBytes(UTF_8)).toString());
+                types.put(column[0], digestOf(column[2]));
             }
         }
         var structure = new Coverage.Structure(

@@ -103,7 +103,7 @@ public final class PostgresReader {
 
     /**
      * For a table that has been copied under another key. The stream goes on only if that has been unique on the server ever since the
-     * position, or two rows could become one. A fill goes by ranges of the old key. Otherwise the table is copied from the server.
+     * position, or two rows could become one, and if its columns here tell the server's values apart. A fill goes by ranges of the old key. Otherwise the table is copied from the server.
      */
     public static SourceRecord withNewKey(ChangedTable table, SourceRecord record) {
         Optional<Position> position = record.positionAs(Position.class);
@@ -112,9 +112,14 @@ public final class PostgresReader {
             return record;
         }
         boolean isUnique = table.hasSameKeyColumns()
-                || copy.coverage().uniqueKeysOn(table.newKeyAtOrigin(record)).values().stream()
-                        .flatMap(key -> key.since().stream())
-                        .anyMatch(since -> since <= position.get().lsn());
+                || (copy.coverage().uniqueKeysOn(table.newKeyAtOrigin(record)).values().stream()
+                                .flatMap(key -> key.since().stream())
+                                .anyMatch(since -> since <= position.get().lsn())
+                        && table.exactNewKeyColumns(record)
+                                .filter(types -> types.entrySet().stream()
+                                        .allMatch(column ->
+                                                copy.coverage().isToldApartBy(column.getValue(), column.getKey())))
+                                .isPresent());
         return copy.gap().isPresent() || (isUnique && copy.fill().isEmpty())
                 ? record
                 : record.translate(Position.class, found -> found.with(table.newId(), copy.unfinished()));
@@ -213,7 +218,8 @@ public final class PostgresReader {
 
     /**
      * The stream brings only rows that change, so a column that has been added here needs another copy, unless it is still hidden. One
-     * that had rounded values and has been widened is read again beside the stream, unless a copy would mend other rows too.
+     * that had rounded values and has been widened, or has had an edit that is not proven, is read again beside the stream. That deletes
+     * no row, so it takes a copy if the column is in the key, or if a copy would mend other rows too.
      */
     private static Copy keep(Copy copy, Origin origin, Sink sink, Server server) throws SQLException {
         if (sink.record().inexactColumns().isEmpty()) {
@@ -243,7 +249,8 @@ public final class PostgresReader {
 
     private static Copy afterWidening(Copy copy, Origin origin, Sink sink) {
         Target target = origin.target();
-        if (sink.hasStaleRows(target)
+        if (sink.hasUnprovenKey(target)
+                || sink.hasStaleRows(target)
                 || sink.inheritedRows(target).isPresent()
                 || copy.fill().filter(Fill::bringsRows).isPresent()) {
             return copy.unfinished();

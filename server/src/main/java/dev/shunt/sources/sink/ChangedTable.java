@@ -7,7 +7,6 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.value.Type;
-import dev.shunt.value.TypeDescriptor.Category;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -43,7 +42,8 @@ public record ChangedTable(Catalog.Writable before, Catalog.Writable after) {
     }
 
     public boolean hasSameKeyColumns() {
-        return Set.copyOf(new Target(before).keyNames()).equals(Set.copyOf(new Target(after).keyNames()));
+        return !isCopied()
+                || Set.copyOf(new Target(before).keyNames()).equals(Set.copyOf(new Target(after).keyNames()));
     }
 
     /** For a record that this has been applied to. A column without a name there has an empty one. */
@@ -54,42 +54,42 @@ public record ChangedTable(Catalog.Writable before, Catalog.Writable after) {
                 .toList();
     }
 
-    /** The source goes on from its position, as the table has the same rows. */
+    /** The source keeps its position, and reads again each column whose edit is none of the {@link ProvenEdits}. */
     public SourceRecord applyTo(SourceRecord record) {
-        SourceRecord marked = record.columnNames().containsKey(oldId()) ? withSpellingsLost(record) : record;
-        return isCopied() ? renumbered(marked) : marked;
+        // Only PostgreSQL's catalog can vouch for another key. A topic's records were judged under the old one.
+        boolean hasUnprovenKey = record.spec().kind() == SourceSpec.Kind.KAFKA && !hasSameKeyColumns();
+        List<String> key = new Target(after).keyNames();
+        return (isCopied() ? renumbered(record) : record).distrusting(after, column -> {
+            boolean isInKey = key.contains(column.name());
+            return (isInKey && hasUnprovenKey)
+                    || before.definition().columns().stream()
+                            .anyMatch(old -> isSame(old, column)
+                                    && !ProvenEdits.keepsValues(old.type(), column.type(), isInKey));
+        });
     }
 
     /**
-     * A cast to text need not spell a value as its origin does: true was sent as "t". So such a column counts as rounded, and is read again.
-     * A topic may have lost its old records, and integers are not worth a stop. Those in a key were taken only in their usual spelling.
+     * The types of the columns that have joined the key, by their names at the origin. Empty if the source has rounded a value of one, or
+     * rejected a row's last change, as that row is then under another key than the origin's.
      */
-    private SourceRecord withSpellingsLost(SourceRecord record) {
-        InexactColumns known = record.inexactColumns().orElse(Map.of()).getOrDefault(oldId(), InexactColumns.NONE);
-        var rounded = new TreeMap<>(known.rounded());
-        List<ColumnDefinition> columns = after.definition().columns();
-        for (int position = 0; position < columns.size(); position++) {
-            ColumnDefinition column = columns.get(position);
-            boolean sparesIntegers = record.spec().kind() == SourceSpec.Kind.KAFKA
-                    || after.definition().primaryKey().contains(position);
-            before.definition().columns().stream()
-                    .filter(old -> isSame(old, column)
-                            && isText(column.type())
-                            && !column.type().includes(old.type()))
-                    .filter(old -> !old.type().kind().textual()
-                            && !(sparesIntegers && old.type().kind().integral()))
-                    .forEach(_ -> rounded.put(column.name(), Integer.MIN_VALUE));
+    public Optional<Map<String, Type>> exactNewKeyColumns(SourceRecord record) {
+        List<String> old = new Target(before).keyNames();
+        List<String> there = newKeyAtOrigin(record);
+        var types = new HashMap<String, Type>();
+        for (int at = 0; at < there.size(); at++) {
+            ColumnDefinition column = after.definition()
+                    .columns()
+                    .get(after.definition().primaryKey().get(at));
+            if (record.inexactColumnsOf(after)
+                    .roundingOf(column, List.of(there.get(at)))
+                    .isPresent()) {
+                return Optional.empty();
+            } else if (!old.contains(column.name())) {
+                types.put(there.get(at), column.type());
+            }
         }
-        if (rounded.equals(known.rounded())) {
-            return record;
-        }
-        var byTable = new HashMap<>(record.inexactColumns().orElse(Map.of()));
-        byTable.put(
-                oldId(), new InexactColumns(rounded, known.defaulted(), known.assumedScales(), known.originNames()));
-        var draft = new RecordDraft(record);
-        draft.inexactColumns = Optional.of(byTable);
-        draft.revision++;
-        return draft.finish();
+        return Optional.<Map<String, Type>>of(types)
+                .filter(_ -> !record.staleRows().orElse(StaleRows.NONE).keys().containsKey(newId()));
     }
 
     private boolean isSame(ColumnDefinition old, ColumnDefinition column) {
@@ -98,10 +98,6 @@ public record ChangedTable(Catalog.Writable before, Catalog.Writable after) {
                 : before.namesByFirstSlot().entrySet().stream()
                         .anyMatch(slot -> slot.getValue().equals(old.name())
                                 && column.name().equals(after.namesByFirstSlot().get(slot.getKey())));
-    }
-
-    private static boolean isText(Type type) {
-        return type.kind().element().descriptor().category() == Category.STRING;
     }
 
     private SourceRecord renumbered(SourceRecord record) {

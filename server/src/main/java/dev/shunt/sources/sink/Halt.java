@@ -12,14 +12,17 @@ public final class Halt extends RuntimeException {
 
     private final transient List<String> lostOrigins;
 
+    private final boolean failsFill;
+
     private Halt(State state, String message) {
-        this(state, message, List.of());
+        this(state, message, List.of(), false);
     }
 
-    private Halt(State state, String message, List<String> lostOrigins) {
+    private Halt(State state, String message, List<String> lostOrigins, boolean failsFill) {
         super(Rejects.clip(message, LONGEST_MESSAGE), null, false, false);
         this.state = state;
         this.lostOrigins = lostOrigins;
+        this.failsFill = failsFill;
     }
 
     /** The trouble will not pass by itself. */
@@ -33,7 +36,21 @@ public final class Halt extends RuntimeException {
      * @param origins the tables or topics that have lost them, as the declaration names those
      */
     public static Halt untilReset(Collection<String> origins, String why) {
-        return new Halt(State.STOPPED, why, List.copyOf(origins));
+        return new Halt(State.STOPPED, why, List.copyOf(origins), false);
+    }
+
+    /** Hidden columns have been given values that are not the origin's, so they must never go live. */
+    public static Halt failingFill(String why) {
+        return new Halt(State.STOPPED, why, List.of(), true);
+    }
+
+    public boolean failsFill() {
+        return failsFill;
+    }
+
+    /** Whether it lasts {@link #untilReset}. */
+    public boolean isLoss() {
+        return !lostOrigins.isEmpty();
     }
 
     List<String> lostOrigins() {

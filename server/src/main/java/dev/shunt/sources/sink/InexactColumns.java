@@ -1,16 +1,19 @@
 package dev.shunt.sources.sink;
 
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.TableDefinition.ColumnDefinition;
 import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * The columns of a table in which rows may hold what the origin never had, though the table's definition no longer shows it.
  *
- * @param rounded those in which a value was rounded or trimmed, each with the {@link Exactness#resolution} that it had then
+ * @param rounded those in which a value was rounded or trimmed, each with the {@link Exactness#resolution} that it had then, or the least
+ *     that it has rounded at. One that is {@link #withUnproven} counts as having kept nothing
  * @param defaulted is no longer read
  * @param assumedScales by a column's name at the origin, the scale at which decimals were read that came without theirs
  * @param originNames for each of the {@code rounded}, its name at the origin, by which it is found after a renaming here
@@ -24,6 +27,31 @@ public record InexactColumns(
 
     InexactColumns withoutAssumedScales() {
         return new InexactColumns(rounded, defaulted, Optional.empty(), originNames);
+    }
+
+    /** After an edit that is none of the {@link ProvenEdits}. The column is read again under any type. */
+    InexactColumns withUnproven(String column, String atOrigin) {
+        var resolutions = new TreeMap<>(rounded);
+        resolutions.put(column, Integer.MIN_VALUE);
+        return new InexactColumns(resolutions, defaulted, assumedScales, originNames.map(known -> {
+            var names = new TreeMap<>(known);
+            names.put(column, atOrigin);
+            return names;
+        }));
+    }
+
+    boolean hasUnproven() {
+        return rounded.containsValue(Integer.MIN_VALUE);
+    }
+
+    /** The columns that would now keep more of the origin's values than they have. */
+    List<String> widenedIn(TableDefinition table, ColumnMatcher matcher) {
+        return table.columns().stream()
+                .filter(column -> roundingOf(column, matcher.namesOf(column.name()))
+                        .filter(resolution -> resolution < Exactness.resolution(column.type()))
+                        .isPresent())
+                .map(ColumnDefinition::name)
+                .toList();
     }
 
     /** The resolution at which this column has rounded, if it has. {@code there} are the names that it may have at the origin. */

@@ -48,9 +48,9 @@ public final class Sink implements AutoCloseable {
     private final Set<Target> takenOver = new HashSet<>();
     private final Optional<Rejects> rejects;
     private final LateRows late;
-    private final LagClock clock;
+    private LagClock clock;
     /** As {@link #clock}, but for the database behind a connector. */
-    private final LagClock originClock;
+    private LagClock originClock;
 
     /** These and {@link #entry} are shared with the threads that have {@link #landedRows}. */
     private final Set<KeyWatch> watches = new CopyOnWriteArraySet<>();
@@ -111,7 +111,7 @@ public final class Sink implements AutoCloseable {
         try {
             reader.run();
         } catch (Halt halt) {
-            if (!halt.lostOrigins().isEmpty() && record().position().isPresent()) {
+            if (halt.isLoss() && record().position().isPresent()) {
                 rollBack();
                 write(record().withLoss(halt.lostOrigins(), halt.getMessage()), batch);
             }
@@ -187,7 +187,7 @@ public final class Sink implements AutoCloseable {
      */
     public boolean beginFillOfRounded(Target target) {
         if (addedColumns(target).isEmpty()
-                && Collections.disjoint(widenedColumns(target), target.keyNames())
+                && !hasUnprovenKey(target)
                 && !hasStaleRows(target)
                 && inheritedRows(target).isEmpty()) {
             filling.add(target);
@@ -199,6 +199,9 @@ public final class Sink implements AutoCloseable {
     public void abandonFills() {
         filling.clear();
         unfilled.clear();
+        // The next reader could never reach the marks of this one, and its own would wait behind them.
+        clock = new LagClock(clock.currentAtMillis());
+        originClock = new LagClock(originClock.currentAtMillis());
         rollBack();
     }
 
@@ -231,12 +234,20 @@ public final class Sink implements AutoCloseable {
         };
     }
 
-    /** Writes a row with its hidden columns, as a transaction, unless it has them already. A stale one stays so. */
-    public void fill(RowChange before, RowChange after) {
-        if (!Arrays.equals(before.row(), after.row()) && !late.isLate(after)) {
-            batch.add(after);
-            endTransaction();
+    /**
+     * Writes a row with its hidden columns, as a transaction, unless it has them already. A stale one stays so.
+     *
+     * @return false if it lacks them, and cannot be written as it is about to expire
+     */
+    public boolean fill(RowChange before, RowChange after) {
+        if (Arrays.equals(before.row(), after.row())) {
+            return true;
+        } else if (late.isLate(after)) {
+            return false;
         }
+        batch.add(after);
+        endTransaction();
+        return true;
     }
 
     /** A column that now names another field would hold the values of one in its old rows, and those of the other in new ones. */
@@ -264,9 +275,14 @@ public final class Sink implements AutoCloseable {
                 .toList();
     }
 
-    /** The columns that, since the last commit, have got a type which keeps more of the values that they had rounded. */
+    /** The columns that, since the last commit, have got a type which keeps more of the values that they had rounded, or have had an edit that is none of the {@link ProvenEdits}. */
     public List<String> widenedColumns(Target target) {
         return target.widenedSince(record().inexactColumnsOf(target.table()));
+    }
+
+    /** Whether the table's rows may be under other keys than a reading of the origin would give them. */
+    public boolean hasUnprovenKey(Target target) {
+        return !Collections.disjoint(widenedColumns(target), target.keyNames());
     }
 
     /** Keeps an empty table's changes out of all commits until {@link #reveal}. They are lost if the run ends first. */
@@ -375,7 +391,7 @@ public final class Sink implements AutoCloseable {
 
     /** Whether {@link #noteLostRecords} held as of the last commit. */
     public boolean hadLostRecords(Target target) {
-        return record().staleRows().orElse(StaleRows.NONE).hasLossIn(target.id());
+        return record().hasLostRecordsOf(target.id());
     }
 
     public boolean hasStaleRows(Target target) {
@@ -519,6 +535,26 @@ public final class Sink implements AutoCloseable {
     /** The same, but the rows that do not come again stay. */
     public void overwrite(Target target) {
         compareWithOldRows(target, false);
+    }
+
+    /** For such a table, if it has totals. Until the next commit no other row comes due. The caller closes it. */
+    public DueRows dueRows(Target target) {
+        var rows = new DueRows(target, scratchMap());
+        try {
+            forEachOldRow(target, row -> {
+                RowChange old = target.encode(row);
+                rows.addOld(old, late.isLate(old));
+            });
+            return rows;
+        } catch (RuntimeException e) {
+            rows.close();
+            throw e;
+        }
+    }
+
+    /** Whether the row is behind its table's frontier. */
+    public boolean isLate(Target target, Object[] row) {
+        return late.isLate(target.unchecked(row));
     }
 
     private void compareWithOldRows(Target target, boolean deletesTheRest) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -97,8 +98,11 @@ public record SourceRecord(
         return position.map(json -> Json.read(json, type));
     }
 
-    public SourceRecord declare(SourceSpec next) {
-        var draft = new RecordDraft(this);
+    /** If the records that it has read would mean something else from now on, their tables are to be read again. */
+    public SourceRecord declare(SourceSpec next, Catalog live) {
+        var draft = new RecordDraft(next.kafka()
+                .flatMap(after -> spec.kafka().map(before -> distrustingWhatDiffers(before, after, live)))
+                .orElse(this));
         draft.revision++;
         draft.spec = next;
         draft.removed = false;
@@ -112,6 +116,64 @@ public record SourceRecord(
         draft.connectorFailedAtMillis =
                 connectorFailedAtMillis.filter(_ -> connectorOf(next).equals(connectorOf(spec)));
         return draft.finish();
+    }
+
+    private SourceRecord distrustingWhatDiffers(SourceSpec.Kafka before, SourceSpec.Kafka after, Catalog live) {
+        SourceRecord record = ProvenEdits.keepsRows(before, after) ? this : withAllColumnsUnread();
+        for (Catalog.Writable table : live.tables().values()) {
+            record = record.distrusting(table, column -> !ProvenEdits.keepsValues(before, after, column.type()));
+        }
+        return record;
+    }
+
+    /** Has these columns read again, whatever becomes of the table meanwhile. If one is in the key, the rows that do not come again go. */
+    SourceRecord distrusting(Catalog.Writable table, Predicate<TableDefinition.ColumnDefinition> isUnproven) {
+        int id = table.store().id().number();
+        Map<Integer, String> here = table.namesByFirstSlot();
+        Set<String> unproven = table.definition().columns().stream()
+                .filter(isUnproven)
+                .map(TableDefinition.ColumnDefinition::name)
+                .collect(Collectors.toSet());
+        if (unproven.isEmpty() || !hasPositionFor(id)) {
+            return this;
+        }
+        var byTable = new HashMap<>(inexactColumns.orElse(Map.of()));
+        InexactColumns noted = byTable.getOrDefault(id, InexactColumns.NONE);
+        for (Map.Entry<Integer, String> there : originNames(table).entrySet()) {
+            if (unproven.contains(here.get(there.getKey()))) {
+                noted = noted.withUnproven(
+                        here.get(there.getKey()),
+                        columnNames.getOrDefault(id, Map.of()).getOrDefault(there.getKey(), there.getValue()));
+            }
+        }
+        byTable.put(id, noted);
+        var draft = new RecordDraft(this);
+        draft.inexactColumns = Optional.of(byTable);
+        draft.revision++;
+        return draft.finish();
+    }
+
+    /** Whether it is to read this table again, for other than a new column. */
+    public boolean distrusts(Catalog.Writable table) {
+        return Map.of().equals(columnNames.get(table.store().id().number()))
+                || !inexactColumnsOf(table)
+                        .widenedIn(table.definition(), matcherOf(table))
+                        .isEmpty();
+    }
+
+    /** Whether an edit that is none of the {@link ProvenEdits} has not been followed by a commit that settles it. */
+    public boolean hasUnprovenEdit() {
+        return columnNames.containsValue(Map.of())
+                || inexactColumns.orElse(Map.of()).values().stream().anyMatch(InexactColumns::hasUnproven);
+    }
+
+    public boolean distrusts(Target table) {
+        return distrusts(table.table());
+    }
+
+    /** Whether some rows of the table with this {@link Target#id} have outlasted their topic's records through a reset. */
+    public boolean hasLostRecordsOf(int table) {
+        return staleRows.filter(stale -> stale.hasLossIn(table)).isPresent();
     }
 
     private static Optional<String> connectorOf(SourceSpec source) {
@@ -171,11 +233,14 @@ public record SourceRecord(
      * again, out of sight, and the source stops instead if a topic has lost its oldest records, or if that would cost some of the {@link Inheritance}.
      */
     public SourceRecord toBeReadAgain() {
+        return withAllColumnsUnread().with(Optional.of(Inheritance.WHOLE).filter(_ -> position.isPresent()));
+    }
+
+    private SourceRecord withAllColumnsUnread() {
         var unread = new HashMap<>(columnNames);
         unread.replaceAll((_, _) -> Map.of());
         var draft = new RecordDraft(this);
         draft.columnNames = unread;
-        draft.inheritance = Optional.of(Inheritance.WHOLE).filter(_ -> position.isPresent());
         return draft.finish();
     }
 
@@ -304,9 +369,14 @@ public record SourceRecord(
     }
 
     private Map<Integer, String> originNames(Catalog.Writable table) {
-        List<String> columns = List.copyOf(table.namesByFirstSlot().values());
-        return Target.originNames(
-                table, new ColumnMatcher(spec, table.definition().name(), columns));
+        return Target.originNames(table, matcherOf(table));
+    }
+
+    private ColumnMatcher matcherOf(Catalog.Writable table) {
+        return new ColumnMatcher(
+                spec,
+                table.definition().name(),
+                List.copyOf(table.namesByFirstSlot().values()));
     }
 
     /** Whether it has followed this table, but not all the columns of this definition that it is to. */

@@ -190,6 +190,14 @@ public final class Target {
         return table.definition().hasRowId();
     }
 
+    /** Whether its rows are added to totals as they expire. */
+    public boolean hasTotals() {
+        return definition()
+                .expiry()
+                .filter(expiry -> !expiry.rollups().isEmpty())
+                .isPresent();
+    }
+
     /** A row of the columns' defaults, to be filled in. */
     public Object[] newRow() {
         return defaults.clone();
@@ -239,7 +247,8 @@ public final class Target {
             if (Exactness.isLossy(text, value, type) || isOtherSpelling(column, text, value, type)) {
                 throw inexactKey(definition, text, value);
             }
-        } else if (!rounded.containsKey(definition.name()) && Exactness.isRounded(text, value, type)) {
+        } else if (Exactness.resolution(type) < rounded.getOrDefault(definition.name(), Integer.MAX_VALUE)
+                && Exactness.isRounded(text, value, type)) {
             rounded.put(definition.name(), Exactness.resolution(type));
         }
         return value;
@@ -306,12 +315,7 @@ public final class Target {
 
     /** The columns that would now keep more of the values that they had rounded. */
     List<String> widenedSince(InexactColumns before) {
-        return columns().stream()
-                .filter(column -> before.roundingOf(column, matcher.namesOf(column.name()))
-                        .filter(resolution -> resolution < Exactness.resolution(column.type()))
-                        .isPresent())
-                .map(ColumnDefinition::name)
-                .toList();
+        return before.widenedIn(definition(), matcher);
     }
 
     private static Unreadable inexactKey(ColumnDefinition column, String text, Object value) {
@@ -361,6 +365,15 @@ public final class Target {
 
     boolean isOf(Catalog.Writable nowLive, Catalog.Writable nowWritten) {
         return live.equals(nowLive) && table.equals(nowWritten);
+    }
+
+    /** For a row that is only to be looked at. It may lack any value. */
+    RowChange unchecked(Object[] row) {
+        var slots = new Object[table.store().missingValues().size()];
+        for (int column = 0; column < row.length; column++) {
+            slots[table.slots().get(column)] = row[column];
+        }
+        return new RowChange(table.store().id(), delete(row).key(), RowCodec.encode(slots));
     }
 
     /** For a row that the table has. */

@@ -42,6 +42,20 @@ class SinkTest {
     }
 
     @Test
+    void aReaderThatHasGivenUpItsFillsDoesNotKeepTheNextFromBeingCurrent() {
+        Sink sink = claim(register.read("feed"));
+        long begun = sink.currentAtMillis();
+        sink.noteEnd(begun, () -> false);
+
+        sink.abandonFills();
+        long later = System.currentTimeMillis() + 1;
+        sink.noteEnd(later, () -> true);
+
+        assertThat(List.of(sink.currentAtMillis(), sink.originCurrentAtMillis()))
+                .allMatch(millis -> millis > begun);
+    }
+
+    @Test
     void aRunThatWasTakenOverCommitsNothingEvenBeforeItsSuccessorHas() {
         Sink zombie = claim(register.read("feed"));
         put(zombie, 1, 10);
