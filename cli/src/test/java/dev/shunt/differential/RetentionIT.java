@@ -161,7 +161,7 @@ class RetentionIT {
         try (var cluster = LocalCluster.start(Files.createDirectory(folder.resolve("first")), 1);
                 Connection shunt = cluster.connect(0)) {
             cluster.apply(keeping("1 second"));
-            Postgres.execute(shunt, "INSERT INTO events VALUES (1, now() + INTERVAL '1 s', 0)");
+            insertInTime(shunt, "INSERT INTO events VALUES (1, now(), 0)");
             awaitValue(shunt, "SELECT count(*) FROM gone", "1");
             assertThat(cluster.shunt("backup", backup.toString()).exit()).isZero();
         }
@@ -207,7 +207,7 @@ class RetentionIT {
             Postgres.execute(open, "BEGIN");
             Postgres.execute(open, "DELETE FROM tickets WHERE id = 1");
             cluster.apply(byClosing, "--allow-data-loss");
-            Postgres.execute(shunt, "INSERT INTO visits VALUES (now() + INTERVAL '2 s')");
+            insertInTime(shunt, "INSERT INTO visits VALUES (now())");
             awaitValue(shunt, "SELECT string_agg(id::text, ' ') FROM tickets", "1");
             awaitValue(shunt, "SELECT count(*) FROM visits", "0");
             eventually(
@@ -219,6 +219,11 @@ class RetentionIT {
                             .err())
                     .contains("could not be told by opened");
         }
+    }
+
+    /** A slow commit may be overtaken by the frontier. */
+    private static void insertInTime(Connection shunt, String sql) {
+        eventually(() -> assertThatCode(() -> Postgres.execute(shunt, sql)).doesNotThrowAnyException());
     }
 
     private static ExpiryApi.TableReport ticketsIn(LocalCluster cluster) {

@@ -37,6 +37,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Three nodes take turns at expiry, and those that were deposed go on. Commits and answers get lost, nodes restart, the clocks jump, the period
@@ -165,6 +166,24 @@ class ExpirySimulationTest {
         now += 21_000;
         round(node);
         assertThat(rowsOf("events")).isEmpty();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Without a retention the log has no time, so clocks that are wrong as all nodes start are believed",
+            withExceptions = AssertionError.class)
+    void norOnesThatJumpedWhileAllNodesWereDown() {
+        random = new Random(1);
+        database.define(
+                "CREATE TABLE events (id BIGINT PRIMARY KEY, at TIMESTAMPTZ, kind INT NOT NULL, amount INT NOT NULL);");
+        put(1, new Event(now, 0, 5));
+        new Node().expirer.round(() -> new LiveTables(0, List.of(), false, _ -> Optional.empty()));
+
+        skew = 3_600_000;
+        define(20);
+        round(new Node());
+
+        assertThat(rowsOf("events")).hasSize(1);
     }
 
     @Test
