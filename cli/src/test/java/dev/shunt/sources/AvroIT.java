@@ -95,7 +95,8 @@ class AvroIT {
 
         registry.shutGate();
         sendOrder(1, null);
-        sendOrder(3, record(ID + price + state + ",{'name':'extra','type':'int'}", 3L, cents(3), "sent", 7));
+        sendOrder(
+                3, record(ID + price + state + note + ",{'name':'extra','type':'int'}", 3L, cents(3), "sent", null, 7));
         rig.await("orders", State.RETRYING, "cannot be reached");
         Files.writeString(password, "wrong-sesame");
         registry.openGate();
@@ -106,9 +107,9 @@ class AvroIT {
 
         sendOrder(2, record(ID + ",{'name':'price','type':'string'}", 2L, "dear"));
         send("orders", null, "{\"id\": 4}".getBytes(UTF_8));
-        sendOrder(5, record(ID + price, 5L, cents(5)));
+        sendOrder(5, record(ID + price + note, 5L, cents(5), null));
         send("orders", null, new byte[] {0, 0, 0, 39, 15, 1});
-        sendOrder(6, record(ID + price, 6L, cents(6)));
+        sendOrder(6, record(ID + price + note, 6L, cents(6), null));
         rig.await(
                 "orders",
                 State.STOPPED,
@@ -125,6 +126,10 @@ class AvroIT {
 
         edit("orders", "note text", "note text, extra int");
         rig.awaitRows("SELECT id, extra FROM orders WHERE extra IS NOT NULL", "3 7");
+
+        sendOrder(3, record(ID + price + state, 3L, cents(4), "gone"));
+        rig.await("orders", State.STOPPED, "a newer schema of topic orders has no note");
+        rig.awaitRows("SELECT price, extra FROM orders WHERE id = 3", "0.03 7");
         assertThat(Files.readString(rig.cluster.folderOf(0).resolve("node.log")))
                 .doesNotContain("sesame", "sésame");
     }
@@ -246,12 +251,30 @@ class AvroIT {
         edit("sent", "SELECT * FROM", "SELECT id::bigint AS id, label FROM");
         eventually(() -> assertThat(recordsOf("sent")).hasSize(8));
         assertThat(recordsOf("sent").subList(4, 6)).containsExactlyInAnyOrder("{'id': 1} null", "{'id': 2} null");
-        rig.awaitRows("SELECT id FROM back WHERE flag IS NULL ORDER BY id", "1", "2");
+        rig.await("back", State.STOPPED, "a newer schema of topic sent has no flag");
 
         registry.put("/config/sent-value", "{\"compatibility\": \"BACKWARD\"}");
         edit("sent", ", label FROM", ", flag AS label FROM");
         awaitSink("sent", State.STOPPED, "refuses the view's schema for the subject sent-value");
         assertThat(recordsOf("sent")).hasSize(8);
+    }
+
+    @Test
+    void aSinkWithSeveralPartitionsTakesKeysOfAnotherTypeOnlyAfterAReset() throws Exception {
+        define("spread", """
+                CREATE TABLE parts (id INT PRIMARY KEY);
+                CREATE MATERIALIZED VIEW spread WITH (changelog = '1 hour') AS SELECT id FROM parts;""");
+        broker.createTopic("spread", 2);
+        declareSink("spread", "");
+        apply();
+        write("INSERT INTO parts SELECT generate_series(1, 20)");
+        eventually(() -> assertThat(recordsOf("spread")).isNotEmpty());
+
+        edit("spread", "SELECT id FROM", "SELECT id::bigint AS id FROM");
+        awaitSink("spread", State.STOPPED, "its keys have another schema");
+        assertThat(recordsOf("spread")).noneMatch(record -> record.endsWith("null"));
+        assertThat(rig.cluster.shunt("reset-sink", "spread").exit()).isZero();
+        awaitSink("spread", State.STREAMING, "");
     }
 
     @Test

@@ -274,7 +274,7 @@ class RandomSourceEditsIT {
             return topic(name, hasNullKeys);
         }
         var server = new Upstream();
-        server.execute(new Table(keys.atOrigin, "TEXT UNIQUE", values.atOrigin, KEYS.getFirst()).sql()
+        server.execute(new Table(keys.atOrigin, "TEXT NOT NULL UNIQUE", values.atOrigin, KEYS.getFirst()).sql()
                 + "ALTER TABLE t REPLICA IDENTITY FULL");
         String connector = name.toLowerCase(Locale.ROOT);
         if (kind == Kind.DEBEZIUM) {

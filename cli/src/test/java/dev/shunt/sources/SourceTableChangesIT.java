@@ -104,7 +104,8 @@ class SourceTableChangesIT {
 
     @Test
     void aKeyThatTheOriginHasMadeUniqueIsTakenWithoutAStopOrACopy() throws SQLException {
-        origin.execute("CREATE UNIQUE INDEX next_key ON users (shop, id); ALTER TABLE users REPLICA IDENTITY FULL");
+        origin.execute(
+                "CREATE UNIQUE INDEX next_key ON users (shop, id); ALTER TABLE users ALTER shop SET NOT NULL, REPLICA IDENTITY FULL");
         for (int round = 0; round < 3; round++) {
             origin.execute("UPDATE users SET n = n + 1 WHERE id = 1");
             rig.awaitSame(origin, ROWS);

@@ -45,6 +45,15 @@ final class Ownership {
         }
     }
 
+    /** For a topic of several partitions whose keys have another schema or format. */
+    void requireResetForOtherKeys() {
+        if (!isResetDue) {
+            throw stop(
+                    "its keys have another schema or format than those in its topic, and with several partitions a consumer that"
+                            + " decodes keys could take an old key's tombstone for the new row's");
+        }
+    }
+
     /** For the notes of a run that found this one. */
     Note.Claim claim(Optional<Note> note, String form, String topicId, int partitions, long nowMillis) {
         Optional<Note.Claim> last = note.flatMap(Note::claim);

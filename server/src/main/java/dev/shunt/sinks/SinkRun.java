@@ -120,7 +120,7 @@ final class SinkRun {
                 throw Halt.restarting("its view has other columns");
             }
             if (mark.isEmpty()) {
-                copy(changes, note.isPresent());
+                copy(changes, note);
             } else if (!note.flatMap(Note::claim).equals(Optional.of(claim))) {
                 commit();
             }
@@ -153,10 +153,10 @@ final class SinkRun {
     }
 
     /** Sends only what differs between the topic and a snapshot, so it can be cut short and done again. */
-    private void copy(Subscription changes, boolean hasNote) {
+    private void copy(Subscription changes, Optional<Note> note) {
         runner.show(State.COPYING, "comparing its topic with its view");
         try (ScratchMap inTopic = newMap()) {
-            readTopic(inTopic, hasNote);
+            readTopic(inTopic, note);
             Object[] row = next(changes);
             checkKeysOf(changes.versionOfLastRead());
             for (; !Subscription.isMark(row); row = next(changes)) {
@@ -180,10 +180,10 @@ final class SinkRun {
      * Makes a memo of each key's value. A key that has a value outside its own partition, or is of another schema, gets a tombstone there.
      * Its row is sent again after that, for consumers that keep one map of all partitions, or of decoded keys.
      */
-    private void readTopic(ScratchMap inTopic, boolean hasNote) {
+    private void readTopic(ScratchMap inTopic, Optional<Note> note) {
         try (ScratchMap strays = newMap()) {
             topic.readAll((partition, key, value) -> {
-                if (!hasNote) {
+                if (note.isEmpty()) {
                     ownership.requireReset();
                 }
                 if (key != null && partition == partitionOf(key) && keys().mayHaveWritten(key)) {
@@ -196,8 +196,12 @@ final class SinkRun {
                     strays.put(place, value == null ? SETTLED : RETRACTED);
                 }
             });
+            // Under the same form, this goes on with a copy that was allowed.
+            if (note.filter(last -> !last.form().equals(fullForm())).isPresent()) {
+                forEachUnsettled(strays, (place, _) -> requireInOrder(place));
+            }
             forEachUnsettled(strays, (place, _) -> {
-                byte[] key = Arrays.copyOfRange(place, Integer.BYTES, place.length);
+                byte[] key = keyAt(place);
                 // This one goes first, so that a copy which is cut short here still sends the row again.
                 send(key, null);
                 int partition = ByteBuffer.wrap(place).getInt();
@@ -208,6 +212,18 @@ final class SinkRun {
             });
         }
         commitIfOpen();
+    }
+
+    /** A key's bytes choose its partition. So its tombstone in an old encoding and its row in the new could come in either order. */
+    private void requireInOrder(byte[] place) {
+        if (!keys().mayHaveWritten(keyAt(place))
+                && (claim.partitions() > 1 || ByteBuffer.wrap(place).getInt() > 0)) {
+            ownership.requireResetForOtherKeys();
+        }
+    }
+
+    private static byte[] keyAt(byte[] place) {
+        return Arrays.copyOfRange(place, Integer.BYTES, place.length);
     }
 
     private void sendPosition(Subscription changes) {

@@ -1,8 +1,10 @@
 package dev.shunt.sources.avro;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.TextNode;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceSpec.Envelope;
+import dev.shunt.sources.sink.ConnectValues;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.TableText;
@@ -11,6 +13,7 @@ import dev.shunt.value.ArrayValue;
 import dev.shunt.value.ValueText;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.time.DateTimeException;
 import java.util.Collection;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -26,7 +29,7 @@ import org.apache.avro.io.EncoderFactory;
 
 /** Defines an Avro source's tables after the latest schemas of their topics, which are the subjects TOPIC-value and TOPIC-key. */
 public final class AvroImport {
-    /** For a key that is no record, and so has no name. */
+    /** For a key that is no record, and so has no name. A value's field of this name need not be that key. */
     private static final String BARE_KEY = "key";
 
     private final SchemaRegistry registry;
@@ -58,7 +61,7 @@ public final class AvroImport {
     private String define() {
         List<Schema.Field> row = rowSchema().getFields();
         row.forEach(field -> requireAliasesDeclared(field, row));
-        List<Schema.Field> key = keyFields();
+        List<Schema.Field> key = keyFields(row);
         var fields = new LinkedHashMap<String, Schema.Field>();
         key.stream()
                 .filter(part -> row.stream().noneMatch(field -> field.name().equals(part.name())))
@@ -68,6 +71,7 @@ public final class AvroImport {
                 ? "-- The registry has no schema for the topic's keys. If it has keys, declare the same one here.\n"
                 : "";
         return remark
+                + row.stream().map(this::remarkOnDefault).collect(Collectors.joining())
                 + TableText.of(
                         TableText.partsOf(table).stream().map(TableText::quote).toList(),
                         fields.values().stream().map(this::columnOf).toList(),
@@ -88,7 +92,7 @@ public final class AvroImport {
     }
 
     /** An upsert's key that has no schema is bare text. */
-    private List<Schema.Field> keyFields() {
+    private List<Schema.Field> keyFields(List<Schema.Field> row) {
         if (envelope == Envelope.NONE) {
             return List.of();
         }
@@ -97,7 +101,15 @@ public final class AvroImport {
                 .map(Schema::getFields)
                 .orElseGet(() -> envelope == Envelope.DEBEZIUM
                         ? List.of()
-                        : List.of(new Schema.Field(BARE_KEY, key.orElse(Schema.create(Schema.Type.STRING)))));
+                        : List.of(new Schema.Field(
+                                freeName(BARE_KEY, row), key.orElse(Schema.create(Schema.Type.STRING)))));
+    }
+
+    private String freeName(String wanted, List<Schema.Field> row) {
+        boolean isTaken = row.stream()
+                .flatMap(field -> Stream.of(field.name(), source.columnFor(table, field.name())))
+                .anyMatch(wanted::equalsIgnoreCase);
+        return isTaken ? freeName("record_" + wanted, row) : wanted;
     }
 
     private static Optional<Schema> recordIn(Schema declared) {
@@ -132,13 +144,35 @@ public final class AvroImport {
 
     /** A record from before the field takes the column's default, as Avro's readers take the field's. One of Debezium's does not. */
     private String columnOf(Schema.Field field) {
-        String type = ColumnTypes.of(field.schema()) + (field.schema().isNullable() ? "" : " NOT NULL");
-        return nameOf(field) + " "
-                + defaultOf(field)
-                        .filter(value -> envelope != Envelope.DEBEZIUM && !value.isNull())
-                        .map(value -> type + " DEFAULT " + literalOf(value, field.schema()))
-                        .filter(TableText::isType)
-                        .orElse(type);
+        return nameOf(field) + " " + withDefault(field).orElse(typeOf(field));
+    }
+
+    /** An older record would be NULL in silence. A column that is NOT NULL refuses it. */
+    private String remarkOnDefault(Schema.Field field) {
+        boolean isLost = envelope != Envelope.DEBEZIUM
+                && field.schema().isNullable()
+                && field.hasDefaultValue()
+                && !ConnectSchemas.defaultOf(field).isNull()
+                && withDefault(field).isEmpty();
+        return isLost
+                ? "-- The default of the field %s does not fit its type. Give its column one, or older records give NULL.\n"
+                        .formatted(new TextNode(field.name()))
+                : "";
+    }
+
+    private static String typeOf(Schema.Field field) {
+        return ColumnTypes.of(field.schema()) + (field.schema().isNullable() ? "" : " NOT NULL");
+    }
+
+    private Optional<String> withDefault(Schema.Field field) {
+        try {
+            return defaultOf(field)
+                    .filter(value -> envelope != Envelope.DEBEZIUM && !value.isNull())
+                    .map(value -> typeOf(field) + " DEFAULT " + literalOf(value, field.schema()))
+                    .filter(TableText::isType);
+        } catch (IllegalArgumentException | DateTimeException | ArithmeticException _) {
+            return Optional.empty();
+        }
     }
 
     /** It is written and read back, so that it has the form of a value in a record. Empty if it does not fit its type. */
@@ -156,17 +190,18 @@ public final class AvroImport {
     }
 
     private static String literalOf(JsonNode value, Schema schema) {
+        JsonNode described = ConnectSchemas.of(schema);
         String text;
         if (ColumnTypes.scalarOf(schema).isPresent()) {
-            text = value.asText();
+            text = ConnectValues.described(value, described);
             if (!value.isTextual() && text.matches("true|false|-?[\\d.]+")) {
                 return text;
             }
         } else if (ColumnTypes.of(schema).equals(ColumnTypes.DOCUMENT)) {
             text = value.toString();
         } else {
-            text = ValueText.format(
-                    ArrayValue.of(value.valueStream().map(item -> item.isNull() ? null : item.asText())));
+            text = ValueText.format(ArrayValue.of(value.valueStream()
+                    .map(item -> item.isNull() ? null : ConnectValues.described(item, described.path("items")))));
         }
         return "'" + text.replace("'", "''") + "'";
     }

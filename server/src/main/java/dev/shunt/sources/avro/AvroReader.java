@@ -5,7 +5,10 @@ import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import dev.shunt.admin.RegistrySpec;
 import dev.shunt.sources.sink.Unreadable;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Optional;
 import org.apache.avro.Schema;
 
@@ -23,12 +26,25 @@ public final class AvroReader {
             .weigher((Key _, Writer writer) -> 100 + writer.characters)
             .build();
 
-    /** @param schema as {@link ConnectSchemas} gives it */
+    /** @param schema as {@link ConnectSchemas} gives it, with its {@code id}. Of a union, it is the branch that the datum took */
     public record Datum(JsonNode schema, JsonNode value) {}
 
     private record Key(Object reader, int id) {}
 
-    private record Writer(int id, Schema schema, JsonNode described, int characters) {}
+    /** @param described each branch of a union, or else the schema itself */
+    private record Writer(int id, Schema schema, List<JsonNode> described, int characters) {
+        /** For bytes that have been read. */
+        JsonNode describe(byte[] bytes) {
+            try {
+                return described.get(
+                        schema.isUnion()
+                                ? new BoundedDecoder(bytes, HEADER_BYTES).avro().readInt()
+                                : 0);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
 
     private final Object identity = new Object();
     private final SchemaRegistry registry;
@@ -61,17 +77,32 @@ public final class AvroReader {
         Writer writer = last.filter(known -> known.id == id).orElseGet(() -> writerOf(id));
         last = Optional.of(writer);
         return AvroTree.read(writer.schema, bytes, HEADER_BYTES, mostParts)
-                .map(value -> new Datum(writer.described, value));
+                .map(value -> new Datum(writer.describe(bytes), value));
+    }
+
+    /** Empty if the registry has no such schema any more. */
+    Optional<Schema> schemaOf(int id) {
+        return writerIfAny(id).map(Writer::schema);
+    }
+
+    SchemaRegistry registry() {
+        return registry;
     }
 
     private Writer writerOf(int id) {
+        return writerIfAny(id).orElseThrow(() -> registry.lacks(id));
+    }
+
+    private Optional<Writer> writerIfAny(int id) {
         var key = new Key(identity, id);
-        Writer writer = WRITERS.getIfPresent(key);
-        if (writer == null) {
-            SchemaRegistry.Found found = registry.byId(id);
-            writer = new Writer(id, found.schema(), ConnectSchemas.of(found.schema()), found.characters());
-            WRITERS.put(key, writer);
-        }
+        return Optional.ofNullable(WRITERS.getIfPresent(key))
+                .or(() -> registry.byId(id).map(found -> remember(key, found)));
+    }
+
+    private static Writer remember(Key key, SchemaRegistry.Found found) {
+        var writer = new Writer(
+                key.id, found.schema(), ConnectSchemas.ofEachBranch(found.schema(), key.id), found.characters());
+        WRITERS.put(key, writer);
         return writer;
     }
 }

@@ -12,8 +12,7 @@ import org.apache.avro.Schema;
 import org.apache.avro.util.internal.Accessor;
 
 /**
- * Describes an {@link AvroTree} as Kafka Connect's JSON describes its payload. It adds the type {@code union}, and a field's
- * {@code aliases}.
+ * Describes an {@link AvroTree} as Kafka Connect's JSON describes its payload. It adds the type {@code union}.
  */
 final class ConnectSchemas {
     private static final JsonNodeFactory JSON = JsonNodeFactory.instance;
@@ -26,6 +25,15 @@ final class ConnectSchemas {
     /** It goes as deep as the fields of a row in an envelope. Records within those are documents, and may be recursive. */
     static JsonNode of(Schema schema) {
         return new ConnectSchemas().describe(schema, 0);
+    }
+
+    /** The same for a whole key or value, which as a union may be one of several kinds of record. */
+    static List<JsonNode> ofEachBranch(Schema schema, int id) {
+        var describer = new ConnectSchemas();
+        return (schema.isUnion() ? schema.getTypes() : List.of(schema))
+                .stream()
+                        .<JsonNode>map(branch -> describer.describe(branch, 0).put("id", id))
+                        .toList();
     }
 
     /** The branches of a union other than null, or else the schema itself. */
@@ -75,8 +83,6 @@ final class ConnectSchemas {
             if (field.hasDefaultValue()) {
                 described.set("default", defaultOf(field));
             }
-            field.aliases()
-                    .forEach(alias -> described.withArrayProperty("aliases").add(alias));
             all.add(described);
         }
         return all;

@@ -35,8 +35,14 @@ final class LogicalValues {
         return name == null ? "" : name;
     }
 
+    /** Registries also take one that is written as a string. */
     static int scaleOf(Schema decimal) {
-        return decimal.getObjectProp("scale") instanceof Integer scale ? scale : 0;
+        Object scale = decimal.getObjectProp("scale");
+        try {
+            return scale == null ? 0 : Integer.parseInt(scale.toString());
+        } catch (NumberFormatException _) {
+            throw new Unreadable("the scale of a decimal in its schema is not a whole number");
+        }
     }
 
     static JsonNode ofInt(Schema schema, int value) {
@@ -58,6 +64,11 @@ final class LogicalValues {
             case "local-timestamp-nanos" -> timestamp(value, ChronoUnit.NANOS, "");
             default -> LongNode.valueOf(value);
         };
+    }
+
+    /** Whether {@link #ofBytes} gives its values in Base64. */
+    static boolean isPlainBytes(Schema schema) {
+        return schema.getType() == Schema.Type.BYTES && !typeOf(schema).endsWith("decimal");
     }
 
     /** For bytes and fixed. Plain ones are Base64, as in Kafka Connect's JSON. */

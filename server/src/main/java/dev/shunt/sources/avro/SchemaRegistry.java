@@ -38,20 +38,23 @@ public final class SchemaRegistry {
         }
     }
 
+    /** @throws Unreadable if no record can be read by it */
+    Optional<Found> byId(int id) {
+        Answer answer = api.get("/schemas/ids/" + id);
+        return answer.hasError(NO_SCHEMA)
+                ? Optional.empty()
+                : Optional.of(new Assembly().of(answer, "its schema " + id));
+    }
+
     /**
      * A registry that was restored, lags or is the wrong one lacks the schemas of good records too. So that is not held against a record
      * unless the declaration says so.
-     *
-     * @throws Unreadable if no record can be read by it
      */
-    Found byId(int id) {
-        Answer answer = api.get("/schemas/ids/" + id);
-        if (!answer.hasError(NO_SCHEMA)) {
-            return new Assembly().of(answer, "its schema " + id);
-        } else if (api.spec().rejectUnknownSchemas().orElse(false)) {
-            throw new Unreadable("the registry has no schema " + id);
+    RuntimeException lacks(int id) {
+        if (api.spec().rejectUnknownSchemas().orElse(false)) {
+            return new Unreadable("the registry has no schema " + id);
         }
-        throw Halt.stopped(
+        return Halt.stopped(
                 ("the schema registry %s has no schema %d; if the record is at fault and not the registry, give"
                                 + " the source rejects, and its schema-registry reject-unknown-schemas = true")
                         .formatted(api.spec().url(), id));
@@ -63,6 +66,18 @@ public final class SchemaRegistry {
         return answer.hasError(NO_SUBJECT)
                 ? Optional.empty()
                 : Optional.of(new Assembly().of(answer, "the schema of " + subject).schema);
+    }
+
+    /** The same for a source, which can do without it: its user may have no right to subjects, and the latest need be no record's. */
+    Optional<Schema> latestIfReadable(String subject) {
+        Answer answer = api.get(pathOf(subject) + "/versions/latest");
+        try {
+            return answer.status() == 403 || answer.status() == 404
+                    ? Optional.empty()
+                    : Optional.of(new Assembly().of(answer, "the schema of " + subject).schema);
+        } catch (Unreadable _) {
+            return Optional.empty();
+        }
     }
 
     /** Gives its id. It looks first, so one who may only read can use a schema that another has registered. */

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -28,6 +29,7 @@ final class AbsentFields {
 
     private final Target target;
     private final ColumnMatcher matcher;
+    private final String topic;
     private final String origin;
     private final boolean followsOrigin;
 
@@ -39,6 +41,7 @@ final class AbsentFields {
     private long rows;
     private boolean isSparse;
     private boolean mayLeaveOutKey;
+    private IntPredicate isExpected = _ -> false;
 
     /** @param fromBeginning whether it will be shown all that the topic has, in a first reading or one after a reset or a new column */
     AbsentFields(Target target, String topic, boolean fromBeginning) {
@@ -50,9 +53,19 @@ final class AbsentFields {
         this.target = target;
         this.fromBeginning = fromBeginning;
         matcher = target.matcher();
+        this.topic = topic;
         origin = "topic " + topic;
         firstWith = new Sight[target.columns().size()];
         lastWithout = new Sight[firstWith.length];
+    }
+
+    String topic() {
+        return topic;
+    }
+
+    /** Rows in no envelope may all lack the columns of which this says that later ones will have them. */
+    void excuse(IntPredicate columns) {
+        isExpected = columns;
     }
 
     static List<String> fieldsOf(JsonNode object) {
@@ -169,12 +182,11 @@ final class AbsentFields {
             return true;
         } else if (followsOrigin) {
             return with == null || without.millis <= with.millis;
+        } else if (with == null) {
+            return isExpected.test(column);
         }
         // If another field went as this one came, that may have been its name.
-
-        return with != null
-                && (isSparse
-                        || (without.isBefore(with) && !with.hasDefault && with.fields.containsAll(without.fields)));
+        return isSparse || (without.isBefore(with) && !with.hasDefault && with.fields.containsAll(without.fields));
     }
 
     private Halt unknownInOlderRows(int column) {

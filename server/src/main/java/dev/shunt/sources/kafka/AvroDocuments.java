@@ -17,7 +17,11 @@ final class AvroDocuments implements Documents {
     private Optional<Document> lastIfSmall = Optional.empty();
 
     AvroDocuments(RegistrySpec registry) {
-        reader = new AvroReader(registry);
+        this(new AvroReader(registry));
+    }
+
+    AvroDocuments(AvroReader reader) {
+        this.reader = reader;
     }
 
     @Override

@@ -117,7 +117,7 @@ public final class KafkaReader {
     public static boolean hasCopied(SourceRecord record, int table) {
         return record.positionAs(Offsets.class)
                 .map(offsets -> offsets.tables().get(table))
-                .filter(topic -> topic.begunAtMillis() <= record.currentAtMillis())
+                .filter(topic -> topic.wasReadToItsEnd(record.currentAtMillis()))
                 .isPresent();
     }
 

@@ -77,10 +77,13 @@ record LostValues(SourceSpec.Kafka spec, boolean hasDefaultsForNulls) {
         return Optional.empty();
     }
 
-    /** For a zero date, MySQL's connector sends NULL, the column's default or the beginning of 1970, and 1900 for the year 0000. */
+    /**
+     * For a zero date, MySQL's connector sends NULL, the column's default or the beginning of 1970, and 1900 for the year 0000. Without a
+     * schema, any date may be the default.
+     */
     static boolean mayBeAZeroDate(Document field) {
         JsonNode value = field.payload();
-        if (value.isNull() || value.isMissingNode()) {
+        if (value.isNull() || value.isMissingNode() || !field.schema().isObject()) {
             return true;
         }
         String text = value.asText();

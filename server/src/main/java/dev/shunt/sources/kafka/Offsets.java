@@ -1,5 +1,6 @@
 package dev.shunt.sources.kafka;
 
+import dev.shunt.sources.avro.TopicSchemas;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.value.Since;
 import java.util.List;
@@ -30,6 +31,8 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
      * @param marks by partition, if the source follows Debezium's origin
      * @param lastRecords by partition, if it does not
      * @param moves see {@link KeyMoves}
+     * @param schemas if its records are Avro, and not Debezium's
+     * @param isCopied see {@link #wasReadToItsEnd}. It is absent if the source follows Debezium's origin, or an earlier release wrote it
      */
     record Topic(
             String name,
@@ -41,8 +44,12 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
             Optional<Boolean> hasOtherKeys,
             Optional<Map<Integer, Repeats.Mark>> marks,
             @Since(5) Optional<Map<Integer, LastRecords.Fingerprint>> lastRecords,
-            @Since(5) Optional<Set<Long>> moves) {
+            @Since(5) Optional<Set<Long>> moves,
+            @Since(7) Optional<TopicSchemas.Seen> schemas,
+            @Since(7) Optional<Boolean> isCopied) {
         Topic {
+            schemas = Objects.requireNonNullElse(schemas, Optional.empty());
+            isCopied = Objects.requireNonNullElse(isCopied, Optional.empty());
             lastRecords = Objects.requireNonNullElse(lastRecords, Optional.empty());
             moves = Objects.requireNonNullElse(moves, Optional.empty());
             leaderEpochs = Objects.requireNonNullElse(leaderEpochs, Map.of());
@@ -56,6 +63,11 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
                     .plus(new OffsetSet(landed.orElse(Map.of()).getOrDefault(partition, List.of())));
         }
 
+        /** Whether all offsets have landed that it had when its reading began. {@code currentAtMillis} is the source's, as it was saved with this. */
+        boolean wasReadToItsEnd(long currentAtMillis) {
+            return isCopied.orElse(begunAtMillis <= currentAtMillis);
+        }
+
         static Topic unread(String name, String id) {
             return new Topic(
                     name,
@@ -67,7 +79,9 @@ record Offsets(Map<Integer, Topic> tables, Optional<Origin> origin) {
                     Optional.empty(),
                     Optional.empty(),
                     Optional.empty(),
-                    Optional.empty());
+                    Optional.empty(),
+                    Optional.empty(),
+                    Optional.of(false));
         }
     }
 

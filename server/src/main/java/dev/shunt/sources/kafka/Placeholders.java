@@ -37,8 +37,11 @@ final class Placeholders {
         String base64 = Base64.getEncoder().encodeToString(bytes);
         JsonNode map = json.objectNode().put(TEXT, TEXT);
         ArrayNode numbers = json.arrayNode();
+        // Avro's longs stay longs however small, and no such node equals an int's.
+        ArrayNode longs = json.arrayNode();
         for (int letter : bytes) {
             numbers.add(letter);
+            longs.add((long) letter);
         }
         return List.of(
                 json.textNode(TEXT),
@@ -48,6 +51,7 @@ final class Placeholders {
                 json.arrayNode().add(TEXT),
                 json.arrayNode().add(base64),
                 json.arrayNode().add(UUID.nameUUIDFromBytes(bytes).toString()),
-                numbers);
+                numbers,
+                longs);
     }
 }

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.databind.node.NullNode;
 import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.sources.avro.AvroReader;
+import dev.shunt.sources.avro.TopicSchemas;
 import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.ColumnMatcher.Match;
 import dev.shunt.sources.sink.Halt;
@@ -38,23 +39,40 @@ final class RecordDecoder {
     private final Documents plainKeys = new JsonDocuments();
     private final Optional<Documents> avroKeys;
     private final Documents values;
-    private JsonNode checkedForRenames = MissingNode.getInstance();
+    /** For Avro in no envelope of Debezium's, whose whole rows {@link AbsentFields} judges. */
+    private final Optional<TopicSchemas> schemas;
+
     private Optional<Match> lastKey = Optional.empty();
     private boolean hasOtherKeys;
 
-    /** {@code hasOtherKeys} is as for {@link #hasOtherKeys()}, of the records before these. */
-    RecordDecoder(SourceSpec.Kafka spec, Target target, AbsentFields absent, boolean hasOtherKeys) {
-        this(spec, target, absent, new LostValues(spec, false), hasOtherKeys);
+    /** {@code hasOtherKeys} and {@code seen} are as {@link #hasOtherKeys()} and {@link #schemasSeen()} were after the records before these. */
+    RecordDecoder(
+            SourceSpec.Kafka spec, Target target, AbsentFields absent, boolean hasOtherKeys, TopicSchemas.Seen seen) {
+        this(spec, target, absent, new LostValues(spec, false), hasOtherKeys, seen);
     }
 
     RecordDecoder(SourceSpec.Kafka spec, Target target, AbsentFields absent, LostValues lost, boolean hasOtherKeys) {
+        this(spec, target, absent, lost, hasOtherKeys, TopicSchemas.Seen.NONE);
+    }
+
+    private RecordDecoder(
+            SourceSpec.Kafka spec,
+            Target target,
+            AbsentFields absent,
+            LostValues lost,
+            boolean hasOtherKeys,
+            TopicSchemas.Seen seen) {
         this.target = target;
         this.absent = absent;
         this.hasOtherKeys = hasOtherKeys;
         debezium = spec.hasDebeziumsEnvelope();
         envelope = spec.envelope();
+        Optional<AvroReader> avro = spec.schemaRegistry().map(AvroReader::new);
         avroKeys = spec.schemaRegistry().map(AvroDocuments::new);
-        values = Documents.of(spec);
+        values = avro.<Documents>map(AvroDocuments::new).orElseGet(JsonDocuments::new);
+        schemas = avro.filter(_ -> !spec.hasDebeziumsEnvelope())
+                .map(reader -> new TopicSchemas(reader, absent.topic(), target, seen));
+        schemas.ifPresent(known -> absent.excuse(known::expects));
         followsOrigin = !spec.followsOnlyTopics();
         fields = new FieldDecoder(spec, target);
         this.lost = lost;
@@ -63,6 +81,10 @@ final class RecordDecoder {
     /** Whether some record of plain JSON has had a key that was not its row's. */
     boolean hasOtherKeys() {
         return hasOtherKeys;
+    }
+
+    Optional<TopicSchemas.Seen> schemasSeen() {
+        return schemas.map(TopicSchemas::seen);
     }
 
     /** A tombstone's payload is null. */
@@ -124,11 +146,17 @@ final class RecordDecoder {
     private Effect plain(byte[] key, Document value) {
         // Debezium's transform that flattens its envelope can mark a deletion in this way.
         if (value.payload().path("__deleted").asBoolean()) {
-            return new Effect.Delete(keyIn(value));
+            Object[] named = keyIn(value);
+            boolean isInKey = has(SourceSpec.Envelope.UPSERT)
+                    && target.keyColumns().stream().anyMatch(column -> named[column] == null);
+            if (isInKey) {
+                return new Effect.Delete(deletedBy(key, value.schema()));
+            }
+            schemas.ifPresent(known -> known.admitValue(value.schema()));
+            return new Effect.Delete(named);
         }
         boolean mayLeaveOutKey = has(SourceSpec.Envelope.UPSERT) && !target.hasRowId();
         Match match = absent.inSparseRow(rowIn(value), mayLeaveOutKey);
-        requireNoRename(match, value.schema());
         Effect.Upsert upsert = upsert(value, match, _ -> false, false);
         if (mayLeaveOutKey && !Collections.disjoint(match.lacking(), target.keyColumns())) {
             Object[] named = keyOf(key, value.schema())
@@ -137,36 +165,18 @@ final class RecordDecoder {
                     .filter(match.lacking()::contains)
                     .forEach(column -> upsert.row()[column] = named[column]);
         }
+        // One that cannot land is rejected, and says nothing of the topic.
+        if (schemas.isPresent()
+                && (target.hasRowId()
+                        || target.keyColumns().stream().allMatch(column -> upsert.row()[column] != null))) {
+            schemas.get().admitValue(value.schema());
+        }
         hasOtherKeys = hasOtherKeys
                 || (key != null
                         && !target.hasRowId()
                         && !has(SourceSpec.Envelope.NONE)
                         && !names(key, upsert.row(), value.schema()));
         return upsert;
-    }
-
-    /** A column would take its default from here on, if its field has become an alias of another. */
-    @SuppressWarnings("ReferenceEquality")
-    private void requireNoRename(Match match, JsonNode schema) {
-        if (match.lacking().isEmpty() || schema == checkedForRenames) {
-            return;
-        }
-        for (JsonNode field : schema.path("fields")) {
-            for (JsonNode alias : field.path("aliases")) {
-                for (int column : match.lacking()) {
-                    if (target.matcher().feeds(alias.asText(), column)) {
-                        throw Halt.stopped(
-                                "the field %1$s is now called %2$s; declare columns.%3$s.%4$s = [\"%1$s\", \"%2$s\"]"
-                                        .formatted(
-                                                alias.asText(),
-                                                field.path("field").asText(),
-                                                target.name(),
-                                                target.columnNames().get(column)));
-                    }
-                }
-            }
-        }
-        checkedForRenames = schema;
     }
 
     private Effect change(ConsumerRecord<byte[], byte[]> record, Document value) {
@@ -310,6 +320,9 @@ final class RecordDecoder {
             return Optional.of(row);
         }
         Document document = keys.parse(key);
+        if (keys instanceof AvroDocuments && schemas.isPresent()) {
+            schemas.get().admitKey(document.schema());
+        }
         if (isSingle && document.payload().isValueNode()) {
             row[first] = fields.decode(first, document.payload(), document.schema());
             return Optional.of(row);

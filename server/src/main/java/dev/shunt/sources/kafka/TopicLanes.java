@@ -14,6 +14,7 @@ import org.apache.kafka.common.TopicPartition;
 final class TopicLanes {
     private final Offsets.Topic start;
     private final long mostBehind;
+    private final long begunAtMillis;
     private final List<Lane> lanes = new ArrayList<>();
     private String id;
     private Optional<RowIds> rowIds = Optional.empty();
@@ -28,6 +29,8 @@ final class TopicLanes {
     TopicLanes(Offsets.Topic start, long mostBehind) {
         this.start = start;
         this.mostBehind = mostBehind;
+        // A clock that was ahead must not keep the table waiting for that time.
+        begunAtMillis = Math.min(start.begunAtMillis(), System.currentTimeMillis());
         id = start.id();
     }
 
@@ -111,10 +114,12 @@ final class TopicLanes {
                 id,
                 next,
                 epochs,
-                start.begunAtMillis(),
+                begunAtMillis,
                 Optional.empty(),
                 Optional.empty(),
                 marks,
+                Optional.empty(),
+                Optional.empty(),
                 Optional.empty(),
                 Optional.empty());
     }

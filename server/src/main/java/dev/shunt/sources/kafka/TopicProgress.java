@@ -1,6 +1,7 @@
 package dev.shunt.sources.kafka;
 
 import dev.shunt.admin.SourceSpec;
+import dev.shunt.sources.avro.TopicSchemas;
 import dev.shunt.sources.kafka.Documents.Document;
 import dev.shunt.sources.sink.LargeTrees;
 import dev.shunt.sources.sink.Sink;
@@ -36,6 +37,7 @@ final class TopicProgress {
     private final LastRecords last;
     private final KeyMoves moves;
     private Optional<Replay> replay = Optional.empty();
+    private boolean isCopied;
 
     private record Aim(OffsetSet landed, OffsetSet wanted) {}
 
@@ -53,7 +55,13 @@ final class TopicProgress {
         this.start = start;
         absent = new AbsentFields(
                 target, start.name(), start.next().values().stream().allMatch(offset -> offset == 0));
-        decoder = new RecordDecoder(spec, target, absent, start.hasOtherKeys().orElse(false));
+        decoder = new RecordDecoder(
+                spec,
+                target,
+                absent,
+                start.hasOtherKeys().orElse(false),
+                start.schemas().orElse(TopicSchemas.Seen.NONE));
+        isCopied = start.wasReadToItsEnd(sink.record().currentAtMillis());
         var rowIds = new RowIds(start.name(), start.id());
         last = new LastRecords(start.name(), start.lastRecords().orElse(Map.of()));
         moves = new KeyMoves(target, start.moves().orElse(Set.of()));
@@ -78,7 +86,9 @@ final class TopicProgress {
                 Optional.of(true).filter(_ -> decoder.hasOtherKeys()),
                 Optional.empty(),
                 Optional.of(last.fingerprints()).filter(known -> !known.isEmpty()),
-                Optional.of(moves.hashes()).filter(known -> !known.isEmpty()));
+                Optional.of(moves.hashes()).filter(known -> !known.isEmpty()),
+                decoder.schemasSeen(),
+                Optional.of(isCopied));
     }
 
     /** See {@link Replay#Replay}. */
@@ -106,7 +116,12 @@ final class TopicProgress {
     }
 
     boolean wasReadToItsEnd() {
-        return start.begunAtMillis() <= sink.currentAtMillis();
+        return isCopied;
+    }
+
+    /** All that it had when this run began has been committed. */
+    void noteCopied() {
+        isCopied = true;
     }
 
     LastRecords lastRecords() {

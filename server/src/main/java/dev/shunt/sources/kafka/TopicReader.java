@@ -51,6 +51,8 @@ final class TopicReader {
     private boolean replaying;
     private Optional<Scout> scout = Optional.empty();
     private boolean readingCut;
+    /** Where the partitions ended when this run first looked. */
+    private Optional<Map<TopicPartition, Long>> firstEnds = Optional.empty();
     /** When the brokers last answered. Empty before they first have. */
     private Optional<Long> heardAt = Optional.empty();
 
@@ -185,6 +187,8 @@ final class TopicReader {
             if (scout.isEmpty() && hasOpenTransactionBelow(ends)) {
                 startScout();
             }
+            firstEnds = firstEnds.or(() -> Optional.of(ends));
+            noteCopies();
             sink.noteEnd(now, fills.hasRounded() ? 0 : now, () -> committedLag(ends) == 0);
             sink.report(state(), assigned.size() + " partitions" + fills.describe(), Optional.of(committedLag(ends)));
             long start = System.nanoTime();
@@ -419,6 +423,14 @@ final class TopicReader {
             sink.endTransaction();
             sink.commit(offsets);
             committed = offsets;
+            noteCopies();
+        }
+    }
+
+    private void noteCopies() {
+        if (!topics.values().stream().allMatch(TopicProgress::wasReadToItsEnd)
+                && firstEnds.filter(ends -> committedLag(ends) == 0).isPresent()) {
+            topics.values().forEach(TopicProgress::noteCopied);
         }
     }
 

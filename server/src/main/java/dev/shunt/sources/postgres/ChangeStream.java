@@ -68,7 +68,9 @@ final class ChangeStream {
             } else {
                 MessageLimit.impose(connection, sink.maxRecordBytes());
             }
-            try (var stream = new SlotStream(open(connection, from))) {
+            PGReplicationStream opened = open(connection, from);
+            new Slot(server, position.slot()).requireAt(from);
+            try (var stream = new SlotStream(opened)) {
                 while (true) {
                     step(stream);
                 }

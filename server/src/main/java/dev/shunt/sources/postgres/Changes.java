@@ -283,15 +283,16 @@ final class Changes {
     private void update(Table table, PgOutputMessage.Update update) throws SQLException {
         Tuple row = update.old().map(update.row()::completedFrom).orElse(update.row());
         Object[] oldKey;
+        RowChange departure;
         try {
             oldKey = table.layout.key(update.old().orElse(row));
+            departure = table.target.delete(oldKey);
         } catch (Unreadable _) {
             // No row here has that key. If the new one is readable, the row comes only now.
             var _ = table.layout.key(row);
             insert(table, row);
             return;
         }
-        RowChange departure = table.target.delete(oldKey);
         RowChange arrival;
         try {
             Optional<Object[]> after = rowAfter(table, oldKey, row);

@@ -106,7 +106,8 @@ record Coverage(String membership, Map<Long, Long> files, Map<String, Integer> c
 
     /** The same for a table with this key here. It may be another's on the server, as long as one index has kept it unique all along. */
     boolean hasSameStructureAs(Reading later, Set<String> key) {
-        if (uniqueKeys().isEmpty() || later.coverage.uniqueKeys().isEmpty()) {
+        if (uniqueKeys().isEmpty()
+                || later.coverage.structure.flatMap(Structure::uniqueKeys).isEmpty()) {
             return hasSameStructureAs(later);
         }
         Map<Long, UniqueKey> before = uniqueKeysOn(key);

@@ -234,7 +234,7 @@ record Origin(
             throws SQLException {
         if (!Set.copyOf(identity(server, oid)).equals(Set.copyOf(key))) {
             throw Halt.stopped(("%s has the key %s, so %s on the server needs that as its primary key or its"
-                            + " replica identity, and not deferrable")
+                            + " replica identity, and not deferrable. Another unique index will do if its columns are NOT NULL, and in the replica identity")
                     .formatted(target.name(), key, name));
         }
     }

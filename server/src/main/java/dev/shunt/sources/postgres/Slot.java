@@ -50,7 +50,19 @@ record Slot(Server server, String name) {
                         .make();
             }
         }
-        return confirmed().orElseThrow(() -> Halt.retrying("slot " + name + " is not ready"));
+        return found.isPresent()
+                ? found.get()
+                : confirmed().orElseThrow(() -> Halt.retrying("slot " + name + " is not ready"));
+    }
+
+    /**
+     * For when a stream holds it. Until then anybody can advance it, as all through a copy, and the server then begins there without a
+     * word. The next run finds out whether the committed position has lost anything by that.
+     */
+    void requireAt(long takenOverAt) throws SQLException {
+        if (!confirmed().equals(Optional.of(takenOverAt))) {
+            throw Halt.restarting("slot %s was moved before its stream began".formatted(name));
+        }
     }
 
     /** The column came with PostgreSQL 13, hence the detour through JSON. */

@@ -10,7 +10,7 @@ import java.util.TreeMap;
 import java.util.stream.Stream;
 
 /**
- * An index that keeps some columns of a table unique at every change. Any such may be the key here, if changes name their rows by it too.
+ * An index that keeps some columns of a table unique at every change, all of which are NOT NULL. Any such may be the key here, if changes name their rows by it too.
  * So a table can go from one key to another while both hold.
  *
  * @param columns their numbers, in the index's order
@@ -23,7 +23,10 @@ record UniqueKey(List<Integer> columns, Optional<Long> since) {
             FROM pg_index JOIN pg_class c ON c.oid = indrelid
             LEFT JOIN pg_constraint k ON conrelid = indrelid AND conindid = indexrelid AND contype IN ('p', 'u')
             WHERE c.oid = ?::oid AND relkind = 'r'
-              AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL""";
+              AND indisunique AND indimmediate AND indisvalid AND indpred IS NULL AND indexprs IS NULL
+              AND NOT EXISTS (SELECT FROM pg_attribute WHERE attrelid = indrelid AND attnum = ANY (indkey[0:indnkeyatts - 1])
+                AND (NOT attnotnull OR EXISTS (SELECT FROM pg_constraint n
+                  WHERE n.conrelid = attrelid AND n.contype = 'n' AND NOT n.convalidated AND n.conkey[1] = attnum)))""";
 
     /** By their numbers. A partitioned table has none, as each of its partitions may name rows in its own way. */
     static Map<Long, UniqueKey> allOf(Connection connection, long table) throws SQLException {

@@ -14,8 +14,9 @@ final class LagClock {
     private final Deque<Mark> marks = new ArrayDeque<>();
     private long currentAtMillis;
 
-    LagClock(long currentAtMillis) {
-        this.currentAtMillis = currentAtMillis;
+    /** A time that is yet to come was saved under a clock that was ahead. It would hide all lag, and pass for the end of a copy that begins now. */
+    LagClock(long savedMillis) {
+        currentAtMillis = Math.min(savedMillis, System.currentTimeMillis() - 1);
     }
 
     void mark(long atMillis, BooleanSupplier isReached) {

@@ -29,6 +29,8 @@ class AvroImportTest {
             'name':'v','type':{'type':'array','items':'string'},'default':['a b'] | v text[] NOT NULL DEFAULT '{"a b"}'
             'name':'v','type':{'type':'map','values':'int'},'default':{'a':1}   | v jsonb NOT NULL DEFAULT '{"a":1}'
             'name':'v','type':'long','default':-9223372036854775808             | v bigint NOT NULL DEFAULT -9223372036854775808
+            'name':'v','type':[{'type':'int','connect.name':'io.debezium.time.Date'},'null'],'default':18262 | v date DEFAULT '2020-01-01'
+            'name':'v','type':{'type':'long','connect.name':'io.debezium.time.MicroTime'},'default':1000000 | v time NOT NULL DEFAULT '00:00:01'
             'name':'v','type':['null','int','string']                           | v jsonb
             'name':'v','type':'int','default':'none'                            | v integer NOT NULL
             'name':'v','type':{'type':'bytes','logicalType':'decimal','precision':9,'scale':2},'default':'d' | v numeric(9,2) NOT NULL DEFAULT 1.00
@@ -48,6 +50,19 @@ class AvroImportTest {
                 "/subjects/topic-key/versions/latest", record("{'name':'id','type':'long'},{'name':'v','type':'int'}"));
         assertThat(define("upsert", Map.of("w", List.of("v"))))
                 .containsIgnoringWhitespaces("(id bigint NOT NULL, w integer NOT NULL, PRIMARY KEY (id, w))");
+    }
+
+    @Test
+    void aFieldNamedKeyIsNotTakenForTheRecordsKey() {
+        serveValue("{'name':'key','type':'string'}");
+        assertThat(define("upsert", Map.of()))
+                .containsIgnoringWhitespaces("(record_key text NOT NULL, key text NOT NULL, PRIMARY KEY (record_key))");
+    }
+
+    @Test
+    void aDefaultThatIsLostIsNamed() {
+        serveValue("{'name':'v','type':['int','null'],'default':'none'}");
+        assertThat(define("none", Map.of())).startsWith("-- The default of the field \"v\" does not fit");
     }
 
     @Test

@@ -74,7 +74,7 @@ public final class FakeRegistry implements AutoCloseable {
         replies.put(path, new Reply(status, body));
     }
 
-    void serve(String path, String schema) {
+    public void serve(String path, String schema) {
         answer(path, 200, Json.write(Map.of("schema", schema.replace('\'', '"'))));
     }
 

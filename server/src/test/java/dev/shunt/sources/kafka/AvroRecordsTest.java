@@ -9,7 +9,9 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.codec.Feature;
 import dev.shunt.sources.avro.FakeRegistry;
+import dev.shunt.sources.avro.TopicSchemas;
 import dev.shunt.sources.sink.Halt;
+import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.value.Type;
@@ -42,6 +44,8 @@ class AvroRecordsTest {
             numeric     | {'type':'fixed','name':'F','size':2,'logicalType':'decimal','precision':4,'scale':1} | 'ÿþ' | -0.2
             text        | {'type':'bytes','logicalType':'decimal','precision':2,'scale':9} | 'a'    | 0.000000097
             numeric     | {'type':'bytes','logicalType':'big-decimal'}      | '\\u0002a\\u0002'      | 9.7
+            numeric     | {'type':'bytes','logicalType':'decimal','precision':'9','scale':'3'} | '09' | 12.345
+            int         | 'double'                                          | 5.0                   | 5
             numeric     | 'string'                                          | '1234'                | 1234
             numeric     | {'type':'bytes','connect.name':'org.apache.kafka.connect.data.Decimal','connect.parameters':{'scale':'3'}} | '09' | 12.345
             date        | {'type':'int','logicalType':'date'}               | -719163               | 0001-12-31 BC
@@ -124,6 +128,104 @@ class AvroRecordsTest {
         assertThatThrownBy(() -> decode(decoder("none", "int"), null, renamed))
                 .isInstanceOf(Halt.class)
                 .hasMessageContaining("columns.t.v = [\"v\", \"w\"]");
+    }
+
+    /** Old records and new come in any order, and a run may end between them. */
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            'name':'v','type':'int'    | 'v':1   | 'name':'w','type':'int'                 | 'w':1   | a newer schema of topic t has no v
+            'name':'w','type':'int'    | 'w':1   | 'name':'v','type':'int','aliases':['w'],'default':0 | 'v':1 | columns.t.v = ["w", "v"]
+            'name':'w','type':'int'    | 'w':1   | 'name':'v','type':'long'                | 'v':1   | columns.t.v = ["w", "v"]
+            'name':'v','type':'string' | 'v':'a' | 'name':'v','type':'bytes'               | 'v':'a' | a string for column v
+            'name':'v','type':{'type':'array','items':'bytes'} | 'v':[] | 'name':'v','type':{'type':'array','items':'string'} | 'v':[] | a string for column v
+            """)
+    void schemasThatGiveAColumnTwoMeaningsStopTheSource(
+            String oldField, String oldValue, String newField, String newValue, String why) {
+        List<byte[]> records = List.of(
+                registry.write(record(ID + ",{" + oldField + "}"), "{'id':1," + oldValue + "}"),
+                registry.write(record(ID + ",{" + newField + "}"), "{'id':1," + newValue + "}"));
+        for (List<byte[]> order : List.of(records, records.reversed())) {
+            RecordDecoder first = decoder("none", "text");
+            var _ = decode(first, null, order.getFirst());
+            Target target = RecordDecoderTest.target(Type.INT, Type.TEXT);
+            var next = new RecordDecoder(
+                    spec("none"),
+                    target,
+                    new AbsentFields(target, "t", false),
+                    false,
+                    first.schemasSeen().orElseThrow());
+            for (RecordDecoder run : List.of(first, next)) {
+                assertThatThrownBy(() -> decode(run, null, order.getLast()))
+                        .isInstanceOf(Halt.class)
+                        .hasMessageContaining(why);
+            }
+        }
+    }
+
+    @Test
+    void recordsFromBeforeAFieldOrOfAnotherKindMayLackIt() {
+        byte[] old = registry.write(record(ID), "{'id':1}");
+        byte[] added = withV("'int'", "5");
+        byte[] otherKind = registry.write(record(ID).replace("'R'", "'Other'"), "{'id':1}");
+        RecordDecoder decoder = decoder("none", "int");
+        assertThat(Stream.of(added, old, otherKind, added)
+                        .map(value -> rowOf(decoder, null, value).toList().get(1)))
+                .containsExactly("5", null, null, "5");
+    }
+
+    @Test
+    void theSubjectsLatestSchemaTellsAFieldThatIsYetToComeFromOneThatHasGone() {
+        Target target = RecordDecoderTest.target(Type.INT, Type.INT);
+        var absent = new AbsentFields(target, "t", true);
+        byte[] without = registry.write(record(ID), "{'id':1}");
+        registry.serve("/subjects/t-value/versions/latest", record(ID + ",{'name':'v','type':'int','default':0}"));
+        var _ = decode(new RecordDecoder(spec("none"), target, absent, false, TopicSchemas.Seen.NONE), null, without);
+        assertThat(absent.isSettled()).isTrue();
+
+        registry.serve("/subjects/t-value/versions/latest", record(ID));
+        assertThatThrownBy(() -> decode(decoder("none", "int"), null, without))
+                .hasMessageContaining("the latest schema of topic t has no v");
+    }
+
+    @Test
+    void aKeyThatBecomesBytesStopsTheSource() {
+        RecordDecoder decoder = RecordDecoderTest.decoder(spec("upsert"), Type.TEXT, Type.INT);
+        var _ = decode(decoder, registry.write("'string'", "'A-1'"), null);
+        assertThatThrownBy(() -> decode(decoder, registry.write("'bytes'", "'A-1'"), null))
+                .isInstanceOf(Halt.class)
+                .hasMessageContaining("some keys of topic t");
+    }
+
+    @Test
+    void eachKindOfEventInAUnionIsReadByItsOwnFields() {
+        String union = "[" + record(ID).replace("'R'", "'Voided'") + "," + record(ID + ",{%s}") + "]";
+        String decimal =
+                "'name':'v','type':{'type':'bytes','connect.name':'org.apache.kafka.connect.data.Decimal','connect.parameters':{'scale':'3'}}";
+        RecordDecoder decoder = decoder("none", "numeric");
+        assertThat(rowOf(decoder, null, registry.write(union.formatted(decimal), "{'R':{'id':1,'v':'09'}}")))
+                .containsExactly("1", "12.345");
+        assertThat(rowOf(decoder, null, registry.write(union.formatted(decimal), "{'Voided':{'id':2}}")))
+                .containsExactly("2", null);
+        byte[] renamed =
+                registry.write(union.formatted("'name':'w','type':'int','aliases':['v']"), "{'R':{'id':1,'w':5}}");
+        assertThatThrownBy(() -> decode(decoder, null, renamed)).hasMessageContaining("v is now called w");
+    }
+
+    @Test
+    void debeziumsPlaceholderMayBeAnArrayOfLongs() {
+        String letters = "__debezium_unavailable_value".chars().boxed().toList().toString();
+        assertThat(Placeholders.isOne(decoder("none", "bigint[]")
+                        .parse(withV("{'type':'array','items':'long'}", letters))
+                        .payload()
+                        .path("v")))
+                .isTrue();
+    }
+
+    @Test
+    void aValueThatIsMarkedAsDeletedMayLeaveOutItsKey() {
+        byte[] marked = registry.write(record("{'name':'__deleted','type':'string'}"), "{'__deleted':'true'}");
+        assertThat(((Effect.Delete) decode(decoder("upsert", "int"), "7".getBytes(UTF_8), marked)).key()[0])
+                .isEqualTo(7L);
     }
 
     @Test

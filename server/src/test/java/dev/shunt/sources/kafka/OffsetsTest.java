@@ -8,6 +8,12 @@ import org.junit.jupiter.api.Test;
 
 class OffsetsTest {
     @Test
+    void aTopicThatIsUnreadIsNotCopiedWhateverTheClockSaid() {
+        assertThat(Offsets.Topic.unread("t", "a").wasReadToItsEnd(Long.MAX_VALUE))
+                .isFalse();
+    }
+
+    @Test
     void thePositionsOfReleasesAreReadAsOffsetsAlone() {
         Offsets offsets = Json.read("""
                 {"tables": {"3": {"name": "first", "id": "a", "next": {"0": 7}, "begun_at_millis": 1},

@@ -14,6 +14,7 @@ import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import dev.shunt.sources.avro.TopicSchemas;
 import dev.shunt.sources.sink.Halt;
 import dev.shunt.sources.sink.Target;
 import dev.shunt.sources.sink.Unreadable;
@@ -286,6 +287,11 @@ class RecordDecoderTest {
     }
 
     static RecordDecoder decoder(SourceSpec.Kafka spec, Type key, Type type) {
+        Target target = target(key, type);
+        return new RecordDecoder(spec, target, new AbsentFields(target, "t", true), false, TopicSchemas.Seen.NONE);
+    }
+
+    static Target target(Type key, Type type) {
         List<Expression.Constant> nulls =
                 List.of(new Expression.Constant(null, key), new Expression.Constant(null, type));
         List<ColumnDefinition> columns = List.of(
@@ -295,7 +301,6 @@ class RecordDecoderTest {
                 new TableDefinition("t", columns, List.of(0)),
                 new Store.Table(new StoreId(1), List.of(0), nulls),
                 List.of(0, 1));
-        var target = new Target(table);
-        return new RecordDecoder(spec, target, new AbsentFields(target, "t", true), false);
+        return new Target(table);
     }
 }
