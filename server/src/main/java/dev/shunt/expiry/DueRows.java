@@ -75,10 +75,11 @@ final class DueRows {
     /**
      * Offers about so many rows before the position, in the table's columns, of which only its key and those that expiry uses are filled in.
      *
+     * @param spare how many more to offer, in the place of those that will not be taken
      * @param taker says whether it has taken the row
      */
-    Found read(Snapshot snapshot, long before, int most, Predicate<Object[]> taker) {
-        int ofAShard = Math.ceilDiv(most, snapshot.shardCount());
+    Found read(Snapshot snapshot, long before, int most, int spare, Predicate<Object[]> taker) {
+        int ofAShard = Math.ceilDiv(most + spare, snapshot.shardCount());
         int count = 0;
         Object[] least = null;
         int offered = 0;
@@ -94,7 +95,7 @@ final class DueRows {
                 }
                 offered++;
                 // There may be more shards than rows are wanted.
-                count += (count < most || ofAShard > 1) && taker.test(whole) ? 1 : 0;
+                count += (count < most || (ofAShard > 1 && spare == 0)) && taker.test(whole) ? 1 : 0;
             }
         }
         return new Found(

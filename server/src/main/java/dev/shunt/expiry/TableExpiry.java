@@ -38,6 +38,7 @@ final class TableExpiry {
     private final DueRows due;
     private final BatchSize size = new BatchSize();
     private int tried;
+    private int lockedRows;
     private long lastBound = Long.MIN_VALUE;
     private Optional<Place> lastCommitted = Optional.empty();
     private volatile double lagMicros;
@@ -133,10 +134,14 @@ final class TableExpiry {
                 .toList();
         var changes = new ArrayList<RowChange>();
         tried = size.rows();
-        DueRows.Found found = due.read(snapshot, bound, size.rows(), row -> {
+        // The locked rows may be the oldest, so each read goes twice as far past them as the last.
+        int spare = Math.min(2 * lockedRows, BatchSize.MOST);
+        lockedRows = 0;
+        DueRows.Found found = due.read(snapshot, bound, size.rows(), spare, row -> {
             RowChange deletion = encoder.delete(row);
             if (held.isLocked().test(WritePart.keyHash(deletion.table(), deletion.key()))) {
                 stopFor(WAITS_FOR_A_TRANSACTION);
+                lockedRows++;
                 return false;
             } else if (memory.isHalfFull()) {
                 return false;

@@ -9,6 +9,7 @@ import dev.shunt.database.Snapshot;
 import dev.shunt.database.Write;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.RowChange;
+import dev.shunt.protocol.WritePart;
 import dev.shunt.query.scan.ShardRead;
 import dev.shunt.session.FakeDatabase;
 import dev.shunt.session.write.RowEncoder;
@@ -217,6 +218,29 @@ class ExpirySimulationTest {
         }
         assertThat(rowsOf("events")).isEmpty();
         assertThat(rowsOf("gone")).extracting(row -> row[1]).hasSize(100).containsOnly(2L);
+    }
+
+    @Test
+    void rowsExpireFromBehindMoreLockedOnesThanABatchHas() {
+        random = new Random(1);
+        define(1);
+        Catalog.Writable events = table("events");
+        Set<Long> locked = LongStream.range(0, 3_000)
+                .mapToObj(id -> WritePart.keyHash(events.store().id(), KeyCodec.encode(List.of(id))))
+                .collect(Collectors.toSet());
+        var expirer = new Expirer(
+                database,
+                log,
+                new FrontierHolds(log),
+                new ElapsedTime(() -> now, now),
+                () -> Optional.of(new ClusterTime(Instant.ofEpochMilli(now), true)),
+                _ -> CompletableFuture.completedFuture(new HeldRows(Set.of(), locked::contains)));
+        LongStream.range(0, 4_000).forEach(id -> put(id, new Event(now + id, 0, 5)));
+        now += 10_000;
+
+        IntStream.range(0, 8).forEach(_ -> expirer.round(this::live));
+
+        assertThat(rowsOf("events")).hasSize(3_000).allMatch(row -> (long) row[0] < 3_000);
     }
 
     @Test
