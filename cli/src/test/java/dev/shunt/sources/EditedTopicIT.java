@@ -1,5 +1,6 @@
 package dev.shunt.sources;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static dev.shunt.testing.Eventually.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,6 +10,7 @@ import dev.shunt.admin.SourceSpec;
 import dev.shunt.admin.SourceStatus.State;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.sources.avro.FakeRegistry;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.testing.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -30,6 +32,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A table that follows only a topic is edited, or read again. */
 class EditedTopicIT {
@@ -37,6 +40,9 @@ class EditedTopicIT {
             CREATE TABLE t (id %s PRIMARY KEY, units INT, at TIMESTAMPTZ, paid TIMESTAMPTZ%s) WITH (retention = '1 second', retention_column = %s);
             CREATE TABLE gone (k INT PRIMARY KEY, sales BIGINT, prices BIGINT) ON EXPIRY ADD SELECT 1, count(*), sum(100 / units) FROM t GROUP BY 1;
             """;
+
+    /** Under this a record has time to land. */
+    private static final String KEPT_SALES = SALES.formatted("INT", "", "at").replace("1 second", "1 hour");
 
     @TempDir
     private static Path folder;
@@ -181,7 +187,7 @@ class EditedTopicIT {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"INT, note TEXT", "TEXT"})
+    @ValueSource(strings = {"NUMERIC(9, 2), note TEXT", "NUMERIC(12, 3)"})
     void readingItAgainDoesNotPassOverATombstoneThatCompactionTookUnread(String edited) throws Exception {
         String table = "CREATE TABLE t (id INT PRIMARY KEY, price %s);";
         broker.configure(
@@ -195,9 +201,9 @@ class EditedTopicIT {
                         "100",
                         "min.cleanable.dirty.ratio",
                         "0"));
-        send("0", "{'id': 0, 'price': 1}");
+        send("0", "{'id': 0, 'price': 1.234}");
         send("1", "{'id': 1, 'price': null}");
-        follow(table.formatted("INT"));
+        follow(table.formatted("NUMERIC(9, 2)"));
         rig.awaitRows("SELECT count(*) FROM t", "2");
         rig.declare(Map.of());
         send("1", null);
@@ -232,10 +238,9 @@ class EditedTopicIT {
     @ParameterizedTest
     @ValueSource(strings = {"reset", "key", "column"})
     void aRowThatHasBeenCountedDoesNotComeBack(String cause) {
-        follow(SALES.formatted("INT", "", "at"));
+        follow(KEPT_SALES);
         send("1", "{'id': 1, 'units': 1, 'at': null, 'paid': null}");
-        sell(1, 1);
-        rig.awaitRows("SELECT sales FROM gone", "1");
+        countASale();
 
         switch (cause) {
             case "key" -> edit(SALES.formatted("TEXT", "", "at"));
@@ -251,6 +256,24 @@ class EditedTopicIT {
         rig.awaitRows("SELECT id FROM t", "2");
         rig.awaitRows("SELECT sales FROM gone", "1");
         rig.awaitRows("TABLE rejects");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "The frontier went with the old retention, and under a new key the old rows do not tell which have gone",
+            withExceptions = BrokenPromise.class)
+    void norDoesOneThatAnotherColumnHadCountedWhenTheKeyIsEdited() {
+        follow(KEPT_SALES);
+        countASale();
+        edit(SALES.formatted("INT", "", "at").replaceAll(" (WITH|ON EXPIRY) [^;]*", ""));
+        edit(SALES.formatted("INT", "", "paid"));
+
+        edit(SALES.formatted("TEXT", "", "paid"));
+        send("2", "{'id': 2, 'units': 1}");
+
+        rig.awaitRows("SELECT id FROM t WHERE id = '2'", "2");
+        promised(() -> assertThat(rig.query("SELECT id FROM t WHERE id = '1'")).isEmpty());
     }
 
     @ParameterizedTest
@@ -291,21 +314,29 @@ class EditedTopicIT {
 
     /** Expiry stops at row 9, on which its formula fails. Row 1 has had a record and a tombstone before its last. */
     private void leaveARowDue() {
-        follow(SALES.formatted("INT", "", "at"));
+        follow(KEPT_SALES);
         sell(9, 0);
         sell(1, 2);
         send("1", null);
         sell(1, 1);
         rig.awaitRows("SELECT id, units FROM t ORDER BY id", "1 1", "9 0");
-        Instant sold = Instant.now().plusSeconds(2);
-        eventually(() -> assertThat(Instant.now()).isAfter(sold.plusSeconds(3)));
+        edit(SALES.formatted("INT", "", "at"));
+        eventually(() -> assertThat(rig.admin.status().expiry().stream().flatMap(report -> report.tables().stream()))
+                .anyMatch(table -> table.obstacle().orElse("").contains("division by zero")));
+    }
+
+    private void countASale() {
+        sell(1, 1);
+        rig.awaitRows("SELECT id FROM t WHERE at IS NOT NULL", "1");
+        edit(SALES.formatted("INT", "", "at"));
+        rig.awaitRows("SELECT sales FROM gone", "1");
     }
 
     private void sell(int id, int units) {
         send(
                 "" + id,
                 "{'id': %d, 'units': %d, 'at': '%s', 'paid': null, 'fee': 5}"
-                        .formatted(id, units, Instant.now().plusSeconds(2)));
+                        .formatted(id, units, Instant.now().minusSeconds(id == 9 ? 600 : 300)));
     }
 
     private void follow(String graph) {

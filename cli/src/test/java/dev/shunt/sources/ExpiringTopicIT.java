@@ -90,7 +90,7 @@ class ExpiringTopicIT {
                     "CREATE TABLE pages (page TEXT PRIMARY KEY);" + GRAPH.formatted(""),
                     Map.of("clicks", SourceRig.topic(broker, "clicks", Format.JSON, Optional.of("rejects"))));
 
-            rig.awaitRows("SELECT clicks + (SELECT count(*) FROM rejects) FROM all_time", "2000");
+            rig.awaitRows("SELECT coalesce(clicks, 0) + (SELECT count(*) FROM rejects) FROM all_time", "2000");
         }
     }
 

@@ -189,6 +189,27 @@ class SourceTableChangesIT {
     }
 
     @Test
+    void aRowWhoseChangeWasRejectedDoesNotStayUnderANewKey() {
+        String table = "CREATE TABLE t (id INT NOT NULL, shop TEXT NOT NULL, n %s, PRIMARY KEY (%s));";
+        origin.execute(
+                table.formatted("BIGINT", "id")
+                        + "CREATE UNIQUE INDEX ON t (shop, id); ALTER TABLE t REPLICA IDENTITY FULL; INSERT INTO t VALUES (1, 'north', 0)");
+        edit(SourceRig.REJECTS + table.formatted("INT", "id"));
+        rig.declare(Map.of("shop", origin.source(Optional.of("rejects"), "users", "t")));
+        for (int round = 0; round < 3; round++) {
+            origin.execute("UPDATE t SET n = n + 1");
+            rig.awaitSame(origin, "TABLE t");
+        }
+        origin.execute("UPDATE t SET shop = 'south', n = 9000000000");
+        rig.awaitRows("SELECT count(*) FROM rejects", "1");
+
+        edit(SourceRig.REJECTS + table.formatted("INT", "shop, id"));
+        origin.execute("UPDATE t SET n = 90");
+
+        rig.awaitSame(origin, "TABLE t");
+    }
+
+    @Test
     void aFloatThatIsWidenedGetsItsDigitsBack() {
         String table = "CREATE TABLE t (id INT PRIMARY KEY, v %s);";
         follow(table.formatted("FLOAT8") + "INSERT INTO t VALUES (1, 1234567.891)", table.formatted("REAL"));
