@@ -9,6 +9,6 @@
 **Fix.** An index counts only while all its columns are `NOT NULL`, and validated. The watch on the catalog also took a table that had lost its last index for one of which nothing was known; it now tells the two apart.
 An old key that is NULL counts as any other that no row here can have.
 
-**Test.** `OriginKeysAndSlotTest.aUniqueIndexIsAKeyOnlyWhileItsColumnsAreNotNull`.
+**Test.** `OriginKeysAndSlotTest.aUniqueIndexIsAKeyOnlyWhileItsColumnsAreNotNull`. The update has no test of its own, as such a table is no longer followed.
 
 **Cost.** A source that follows such a key stops after the upgrade, until the column is `NOT NULL` at the origin.
