@@ -26,11 +26,13 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Tables that change under random writes, failovers and missed epochs. PostgreSQL says which rows do not fit, and what all views hold. */
 class TableChangesTest {
     private static final int FIRST = Integer.getInteger("tables.first", 1);
     private static final int SEEDS = Integer.getInteger("tables.seeds", 4);
+    private static final PlanOptions CAREFUL = new PlanOptions(false, false, false, Optional.empty());
     private static final String COLUMNS = "id INT, k INT NOT NULL, x BIGINT, n NUMERIC(7,2), s TEXT, PRIMARY KEY (id)";
     private static final String REST = """
             CREATE TABLE u (id INT PRIMARY KEY, t INT);
@@ -132,11 +134,10 @@ class TableChangesTest {
                 """;
         String misfits =
                 "(x IS NULL AND n IS NOT NULL) OR EXISTS (SELECT FROM t o WHERE o.x = t.x AND o.id < t.id AND o.n IS DISTINCT FROM t.n)";
-        var careful = new PlanOptions(false, false, false, Optional.empty());
         var random = new Random(seed);
         try (PlannerRig rig = start(seed, random)) {
             GraphVersion whole = rig.live();
-            Plan split = rig.begin(List.of(new SourceFile("graph.sql", parts)), careful);
+            Plan split = rig.begin(List.of(new SourceFile("graph.sql", parts)), CAREFUL);
             fillUnderWrites(rig, seed, () -> writes(random, 6));
             requireVerdict(rig.epoch(writes(random, 6), 0).failures(), split, misfits);
             requireVerdict(
@@ -152,7 +153,7 @@ class TableChangesTest {
             rig.epoch(List.of(new Write("notes", "DELETE FROM notes WHERE id % 5 = 0")), 0);
             rig.verify("after the split");
 
-            Plan back = rig.begin(Reversal.sources(rig.live(), whole), careful);
+            Plan back = rig.begin(Reversal.sources(rig.live(), whole), CAREFUL);
             fillUnderWrites(
                     rig,
                     seed,
@@ -174,7 +175,7 @@ class TableChangesTest {
             rig.verify("after the merge");
 
             assertThat(new Planner()
-                            .plan(rig.live(), Reversal.sources(rig.live(), split.next()), careful, 10_000)
+                            .plan(rig.live(), Reversal.sources(rig.live(), split.next()), CAREFUL, 10_000)
                             .work())
                     .containsKeys("notes", "prices");
         }
@@ -193,6 +194,12 @@ class TableChangesTest {
             TEXT | DOUBLE PRECISION | 9007199254740993 | false
             TEXT | DATE | 2026-03-02 00:00 | true
             TEXT | DATE | 2026-03-02 10:00 | false
+            TEXT | DATE | 2026-03-02 05:00+05 | false
+            TEXT | DATE | March 2, 2026 | true
+            INTERVAL | TIME | 10:00 | true
+            INTERVAL | TIME | 1 day -14:00 | false
+            TEXT | TIMESTAMP | 2026-03-02T10:00Z | true
+            TEXT | TIMESTAMP | 2026-03-02 05:00 Europe/London | false
             TEXT | TIME | 10:00 | true
             TEXT | TIME | 2026-03-02 10:00 | false
             TEXT | TIME | 10:00+05 | false
@@ -208,12 +215,8 @@ class TableChangesTest {
             """)
     void textFitsOnlyIfNothingOfItIsLost(String from, String to, String value, boolean fits) throws SQLException {
         String table = "CREATE TABLE t (id INT PRIMARY KEY, v %s);";
-        Postgres.execute(
-                postgres,
-                "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + table.formatted(from)
-                        + "INSERT INTO t VALUES (1, '%s')".formatted(value));
-        try (var rig = new PlannerRig(postgres, List.of(new SourceFile("t.sql", table.formatted(from))))) {
-            rig.begin(List.of(new SourceFile("t.sql", table.formatted(to))), PlannerRig.USUAL);
+        try (PlannerRig rig = start(table.formatted(from), "(1, '%s')".formatted(value))) {
+            rig.begin(text(table.formatted(to)), PlannerRig.USUAL);
 
             assertThat(rig.fill().failures()).hasSize(fits ? 0 : 1);
         }
@@ -222,17 +225,121 @@ class TableChangesTest {
     @Test
     void aSplitSaysWhenItFindsNoRowsAndKeepsNoColumnWhoseRowsNoLongerMatch() {
         var planner = new Planner();
-        var careful = new PlanOptions(false, false, false, Optional.empty());
         String whole = "CREATE TABLE t (id INT PRIMARY KEY, team TEXT, name TEXT);";
         String part = "CREATE TABLE teams /* split from %s */ (team INT PRIMARY KEY, name TEXT);";
-        GraphVersion live = planner.plan(GraphVersion.EMPTY, List.of(new SourceFile("t.sql", whole)), careful, 1)
+        GraphVersion live = planner.plan(GraphVersion.EMPTY, List.of(new SourceFile("t.sql", whole)), CAREFUL, 1)
                 .next();
-        Function<String, Plan> plan = sql -> planner.plan(live, List.of(new SourceFile("t.sql", sql)), careful, 9);
+        Function<String, Plan> plan = sql -> planner.plan(live, List.of(new SourceFile("t.sql", sql)), CAREFUL, 9);
 
         assertThat(plan.apply(whole + part.formatted("tt")).tables().getFirst().reason())
                 .contains("empty, as no live table tt");
         assertThatThrownBy(() -> plan.apply(whole.replace(", name TEXT", "") + part.formatted("t")))
                 .hasMessageContaining("Dropping column t.name");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            INTERVAL | 1 month | 30 days | false
+            INTERVAL | 1 month | 1 mon | true
+            NUMERIC | 1.0 | 1.000 | false
+            NUMERIC(5,1) | 1.0 | 1.000 | true
+            NUMERIC[] | {1.0} | {1.000} | false
+            JSONB | [1.0] | [1.000] | false
+            DOUBLE PRECISION | 0 | -0 | false
+            """)
+    void aSplitKeepsOneOfTwoValuesOnlyIfTheyAreTheSame(String type, String one, String other, boolean fits)
+            throws SQLException {
+        String whole = "CREATE TABLE t (id INT PRIMARY KEY, k INT, v %s);".formatted(type);
+        try (PlannerRig rig = start(whole, "(1, 5, '%s'), (2, 5, '%s')".formatted(one, other))) {
+            rig.begin(
+                    text("CREATE TABLE t (id INT PRIMARY KEY, k INT);"
+                            + "CREATE TABLE part /* split from t */ (k INT PRIMARY KEY, v %s)".formatted(type)),
+                    CAREFUL);
+
+            assertThat(rig.fill().failures().isEmpty()).isEqualTo(fits);
+        }
+    }
+
+    @Test
+    void aColumnThatMovesToATableWithoutAKeyIsALoss() {
+        GraphVersion live = after(GraphVersion.EMPTY, text("CREATE TABLE t (payer TEXT, amount INT)"));
+
+        assertThatThrownBy(() -> after(
+                        live, text("CREATE TABLE t (payer TEXT); CREATE TABLE a /* split from t */ (amount INT)")))
+                .hasMessageContaining("Dropping column t.amount");
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "CREATE TABLE names /* split from t */ (id INT PRIMARY KEY, name TEXT);",
+                "CREATE TABLE t (id INT PRIMARY KEY, full_name /* renamed from name */ TEXT);",
+                "CREATE TABLE t (uid /* renamed from id */ INT PRIMARY KEY, name TEXT);"
+            })
+    void theRevertOfASplitBringsEveryValueBack(String otherHalf) throws SQLException {
+        String whole = "CREATE TABLE t (id INT PRIMARY KEY, name TEXT, bio TEXT);";
+        String view = "CREATE MATERIALIZED VIEW plain AS SELECT * FROM t;";
+        try (PlannerRig rig = start(whole, "(1, 'ann', 'hers'), (2, 'bob', 'his')")) {
+            GraphVersion first = rig.live();
+            migrate(
+                    rig,
+                    text("CREATE TABLE bios /* split from t */ (id INT PRIMARY KEY, bio TEXT);" + otherHalf),
+                    PlannerRig.USUAL);
+            GraphVersion halves = rig.live();
+
+            migrate(rig, Reversal.sources(halves, first), CAREFUL);
+            Plan again = new Planner().plan(rig.live(), Reversal.sources(rig.live(), halves), PlannerRig.USUAL, 10_000);
+            migrate(rig, text(whole + view), CAREFUL);
+
+            rig.verify("after the revert");
+            assertThat(again.work()).containsKey("bios");
+            assertThat(again.tables().toString().contains(" was ")).isEqualTo(otherHalf.contains("renamed"));
+        }
+    }
+
+    @Test
+    @ExpectedToFail(value = "A copied table is known only by its name", withExceptions = Refusal.class)
+    void soDoesThatOfOneWhichRenamedTheTable() {
+        GraphVersion first = after(GraphVersion.EMPTY, text("CREATE TABLE t (id INT PRIMARY KEY, bio TEXT)"));
+        GraphVersion halves = after(first, text("""
+                CREATE TABLE u /* renamed from t */ (id INT PRIMARY KEY);
+                CREATE TABLE bios /* split from t */ (id INT PRIMARY KEY, bio TEXT)"""));
+
+        assertThat(after(halves, Reversal.sources(halves, first)).catalog().tables())
+                .containsOnlyKeys("t");
+    }
+
+    @Test
+    void aNewTableIsNotLeftEmptyBesideOneThatItIsMergedWith() {
+        String bios = "CREATE TABLE bios (id INT PRIMARY KEY, bio TEXT);";
+        List<SourceFile> both = text(bios + "CREATE TABLE t /* merged with bios */ (id INT PRIMARY KEY, bio TEXT)");
+
+        assertThatThrownBy(() -> after(after(GraphVersion.EMPTY, text(bios)), both))
+                .hasMessageContaining("Cannot merge t with bios");
+        assertThat(after(GraphVersion.EMPTY, both).catalog().tables()).containsKeys("t", "bios");
+    }
+
+    private static GraphVersion after(GraphVersion live, List<SourceFile> sources) {
+        return new Planner()
+                .plan(live, sources, CAREFUL, 1 + 100 * (int) live.number())
+                .next();
+    }
+
+    private static void migrate(PlannerRig rig, List<SourceFile> sources, PlanOptions options) throws SQLException {
+        Plan plan = rig.begin(sources, options);
+        assertThat(rig.fill().failures()).isEmpty();
+        rig.swap(plan);
+    }
+
+    private static List<SourceFile> text(String sql) {
+        return List.of(new SourceFile("t.sql", sql));
+    }
+
+    private static PlannerRig start(String table, String rows) throws SQLException {
+        Postgres.execute(
+                postgres,
+                "DROP SCHEMA public CASCADE; CREATE SCHEMA public; " + table + "INSERT INTO t VALUES " + rows);
+        return new PlannerRig(postgres, text(table));
     }
 
     private static PlannerRig start(int seed, Random random) throws SQLException {

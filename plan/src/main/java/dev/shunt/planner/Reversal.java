@@ -5,6 +5,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.dataflow.Catalog.Writable;
 import dev.shunt.sql.parse.RenamingComments;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -24,6 +25,9 @@ public final class Reversal {
             live.catalog().tables().values().stream()
                     .filter(now -> now.store().id().equals(then.store().id()))
                     .forEach(now -> renamings.addAll(between(now, then)));
+            Optional.ofNullable(live.catalog().tables().get(then.definition().name()))
+                    .filter(now -> !now.store().id().equals(then.store().id()))
+                    .ifPresent(now -> renamings.addAll(betweenCopies(now, then, live.sources())));
         }
         List<Renaming> back = movesBack(live, earlier);
         if (!back.isEmpty()) {
@@ -53,6 +57,19 @@ public final class Reversal {
             }
         }
         return back;
+    }
+
+    /** A copy has new slots, but a comment that leads from a column of then to one of now is the one that the planner followed. */
+    private static List<Renaming> betweenCopies(Writable now, Writable then, List<SourceFile> liveSources) {
+        Collection<String> has = now.namesByFirstSlot().values();
+        Collection<String> had = then.namesByFirstSlot().values();
+        return RenamingComments.ofColumnsIn(liveSources, now.definition().name()).stream()
+                .filter(comment -> had.contains(comment.formerName()) && !has.contains(comment.formerName()))
+                .map(comment -> new Renaming(
+                        comment.table(),
+                        Optional.of(comment.formerName()),
+                        comment.column().orElseThrow()))
+                .toList();
     }
 
     private static List<Renaming> between(Writable now, Writable then) {

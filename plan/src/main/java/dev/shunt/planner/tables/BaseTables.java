@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.IntSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -60,11 +61,11 @@ public final class BaseTables {
         this.allowDataLoss = allowDataLoss;
         this.liveSources = liveSources;
         var names = FormerNames.ofTables(desired, live.keySet(), this::isLive);
-        moves = new Moves(catalog, desired, names);
+        moves = new Moves(catalog, desired, names, this::isLive);
         dropped = names.dropped();
         for (TableDefinition table : desired.tables()) {
             Writable before = live.get(names.liveName(table.name()));
-            tables.put(table.name(), before == null ? create(table) : alter(before, table, desired));
+            tables.put(table.name(), before == null ? create(table) : alter(before, table));
         }
         for (String name : dropped) {
             if (!ClockTables.has(name) && !moves.keepsTable(live.get(name))) {
@@ -123,8 +124,9 @@ public final class BaseTables {
 
     private Writable create(TableDefinition table) {
         Optional<Writable> origin = moves.originOf(table);
+        List<Moves.Merge> merges = moves.mergesInto(table);
         if (origin.isPresent()) {
-            return split(table, origin.get());
+            return split(table, origin.get(), merges);
         }
         note(table.name(), Action.CREATE, "it starts empty" + moves.whyEmpty(table));
         return inNewStore(
@@ -150,13 +152,9 @@ public final class BaseTables {
                 IntStream.range(0, order.size()).mapToObj(order::indexOf).toList());
     }
 
-    private Writable alter(Writable before, TableDefinition table, Graph desired) {
+    private Writable alter(Writable before, TableDefinition table) {
         TableDefinition old = before.definition();
-        var names = FormerNames.ofColumns(
-                desired,
-                table,
-                names(old),
-                renaming -> isLive(new Renaming(old.name(), renaming.column(), renaming.formerName())));
+        FormerNames names = moves.columnsOf(old, table);
         if (old.equals(table)) {
             return before;
         }
@@ -177,11 +175,17 @@ public final class BaseTables {
         if (merges.isEmpty() && keepsKey(old, table, positions)) {
             return inPlace(before, table, positions, renamed);
         }
-        if (!renamed.isEmpty()) {
+        // A copy is known by the table's name, and its rows expire by a column that is known by its name too.
+        boolean mayRename = !merges.isEmpty()
+                && old.name().equals(table.name())
+                && old.expiry().stream()
+                        .map(expiry -> names(old).get(expiry.column()))
+                        .allMatch(time -> names.newName(time).equals(time));
+        if (!renamed.isEmpty() && !mayRename) {
             throw new Refusal("Cannot %s %s together with a name (%s). Apply one, and then the other."
                     .formatted(merges.isEmpty() ? "change the key of" : "merge", table.name(), renamed.getFirst()));
         }
-        return copy(before, table, merges);
+        return copy(before, LiveRows.of(catalog, before).renamed(names::newName), table, merges, renamed);
     }
 
     /** Rows are sorted and spread by their key as it is stored. */
@@ -234,49 +238,69 @@ public final class BaseTables {
         return after;
     }
 
-    private Writable copy(Writable before, TableDefinition table, List<Moves.Merge> merges) {
-        LiveRows rows = LiveRows.of(catalog, before);
-        var read = new ArrayList<>(List.of(before));
-        var reason = new StringBuilder("its rows are copied out of sight, " + describeKey(table));
-        for (Moves.Merge merge : merges) {
-            String other = merge.from().definition().name();
-            Optional<String> orphans = Optional.of(
-                            "a row of %s has no row in %s, and would be lost".formatted(other, table.name()))
-                    .filter(_ -> dropped.contains(other) && !allowDataLoss);
-            rows = rows.joinedWith(LiveRows.of(catalog, merge.from()), merge.columns(), orphans, numbers);
-            read.add(merge.from());
-            reason.append(", with %s from %s".formatted(String.join(", ", merge.columns()), other));
-        }
+    private Writable copy(
+            Writable before, LiveRows rows, TableDefinition table, List<Moves.Merge> merges, List<String> renamed) {
+        var reason = new StringBuilder();
+        renamed.forEach(words -> reason.append(words).append("; "));
+        reason.append("its rows are copied out of sight, " + describeKey(table) + describe(merges));
         Writable after = inNewStore(table, keyFirst(table));
         PeriodChanges.permit(before, after, allowDataLoss);
         PeriodChanges.reason(before, after)
                 .ifPresent(more -> reason.append("; ").append(more));
         String obstacle = merges.isEmpty() ? "its rows are stored by their key" : "its rows lack those values";
         note(
-                Refit.filling(Refit.Kind.COPIED, after, rows),
+                Refit.filling(Refit.Kind.COPIED, after, merged(rows, table, merges)),
                 Action.ALTER,
                 ChangeClass.GREEN,
                 reason.toString(),
                 obstacle,
-                read);
+                tablesOf(before, merges));
         return after;
     }
 
-    private Writable split(TableDefinition table, Writable origin) {
+    private LiveRows merged(LiveRows first, TableDefinition table, List<Moves.Merge> merges) {
+        LiveRows rows = first;
+        for (Moves.Merge merge : merges) {
+            String other = merge.from().definition().name();
+            Optional<String> orphans = Optional.of(
+                            "a row of %s has no row in %s, and would be lost".formatted(other, table.name()))
+                    .filter(_ -> dropped.contains(other) && !allowDataLoss);
+            rows = rows.joinedWith(LiveRows.of(catalog, merge.from()), merge.columns(), orphans, numbers);
+        }
+        return rows;
+    }
+
+    private static String describe(List<Moves.Merge> merges) {
+        return merges.stream()
+                .map(merge -> ", with %s from %s"
+                        .formatted(
+                                String.join(", ", merge.columns()),
+                                merge.from().definition().name()))
+                .collect(Collectors.joining());
+    }
+
+    private static List<Writable> tablesOf(Writable first, List<Moves.Merge> merges) {
+        return Stream.concat(Stream.of(first), merges.stream().map(Moves.Merge::from))
+                .toList();
+    }
+
+    private Writable split(TableDefinition table, Writable origin, List<Moves.Merge> merges) {
         boolean oneForEach = table.hasRowId() || keyNames(table).containsAll(keyNames(origin.definition()));
         Writable after = inNewStore(table, keyFirst(table));
         note(
                 Refit.filling(
-                        oneForEach ? Refit.Kind.COPIED : Refit.Kind.DISTINCT, after, LiveRows.of(catalog, origin)),
+                        oneForEach ? Refit.Kind.COPIED : Refit.Kind.DISTINCT,
+                        after,
+                        merged(LiveRows.of(catalog, origin), table, merges)),
                 Action.CREATE,
                 ChangeClass.BACKFILL,
                 "it starts with the %srows of %s, %s"
                         .formatted(
                                 oneForEach ? "" : "distinct ",
                                 origin.definition().name(),
-                                describeKey(table)),
+                                describeKey(table) + describe(merges)),
                 "it is split from a table with rows",
-                List.of(origin));
+                tablesOf(origin, merges));
         return after;
     }
 

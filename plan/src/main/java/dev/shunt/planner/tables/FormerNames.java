@@ -59,6 +59,13 @@ final class FormerNames {
         return liveNames.getOrDefault(name, name);
     }
 
+    String newName(String liveName) {
+        return desired.stream()
+                .filter(name -> liveName.equals(liveNames.get(name)))
+                .findFirst()
+                .orElse(liveName);
+    }
+
     List<String> dropped() {
         return live.stream()
                 .filter(name -> !desired.contains(name) && !liveNames.containsValue(name))

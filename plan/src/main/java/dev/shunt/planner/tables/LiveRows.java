@@ -58,6 +58,18 @@ record LiveRows(
                 List.of());
     }
 
+    LiveRows renamed(UnaryOperator<String> newName) {
+        var renamed = new LinkedHashMap<String, Column>();
+        columns.forEach((name, column) -> renamed.put(newName.apply(name), column));
+        return new LiveRows(
+                source,
+                renamed,
+                identity,
+                faults,
+                spreadBy.stream().map(newName).toList(),
+                stores);
+    }
+
     /**
      * Each row with some columns of the other table's row whose key it has, by name, or with NULLs.
      *

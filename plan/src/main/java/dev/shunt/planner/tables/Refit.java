@@ -13,6 +13,7 @@ import dev.shunt.expression.Calls;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
+import dev.shunt.expression.logic.Facts;
 import dev.shunt.planner.Refusal;
 import dev.shunt.planner.tables.LiveRows.Fault;
 import dev.shunt.value.SqlState;
@@ -123,13 +124,14 @@ public final class Refit {
         } else if (kind == Kind.DISTINCT) {
             // Groups would give back their keys in a canonical form.
             Flow all = convertedRows();
+            Flow apart = withSpellings(all);
             var distinct = new Store.Ranking(
                     new StoreId(numbers.getAsInt()),
-                    origins.size(),
+                    apart.columns().size(),
                     RankKind.ROW_NUMBER,
                     List.of(),
                     OptionalLong.of(1),
-                    RefitPlanning.filled(all, fill),
+                    RefitPlanning.filled(apart, fill),
                     Optional.empty());
             var once = new Flow(
                     new Source.Stored(distinct.id()),
@@ -141,6 +143,18 @@ public final class Refit {
             stores.add(Store.Index.becoming(table.store(), RefitPlanning.filled(once, numbers.getAsInt())));
         }
         return stores;
+    }
+
+    /** SQL calls 1 month and 30 days equal, but neither may stand for the other. With their texts they stay two rows, and collide. */
+    private Flow withSpellings(Flow slots) {
+        var columns = new ArrayList<>(slots.columns());
+        for (int slot = 0; slot < slots.columns().size(); slot++) {
+            Expression value = slots.columns().get(slot);
+            if (!table.store().keyColumns().contains(slot) && !Facts.equalMeansSame(value)) {
+                columns.add(Calls.cast(value, Type.TEXT));
+            }
+        }
+        return new Flow(slots.source(), slots.filter(), List.copyOf(columns), Expression.ONE);
     }
 
     /** The first error of each row that does not fit, its identity, and the values that were tested. */

@@ -14,6 +14,10 @@ import java.util.Optional;
 
 /** What another type means for a column's values. None is ever rounded or cut short: one that would be does not fit. */
 record TypeChange(Type from, Type to) {
+    /** A zone such as Europe/London may have no offset on that day, and is lost all the same. */
+    private static final String NAMES_NO_ZONE_BUT_UTC =
+            "^([^a-z]|[tz]|utc|gmt|[ap]m|bc|ad|infinity|(jan|feb|mar|apr|may|jun|jul|aug|sep|oct|nov|dec|mon|tue|wed|thu|fri|sat|sun)[a-z]*)*$";
+
     /** Why no value can be converted, if none can. */
     Optional<String> obstacle() {
         if (losesNothing()) {
@@ -66,21 +70,35 @@ record TypeChange(Type from, Type to) {
         if (spells(to)) {
             return isSame(converted, value, Type.TEXT);
         } else if (!spells(from)) {
-            return isSame(converted, value, from.unconstrained());
+            // Intervals of one length are equal, whatever their parts.
+            Type comparedAs = from.kind().element() == Kind.INTERVAL ? Type.TEXT : from.unconstrained();
+            return isSame(Calls.cast(converted, from.unconstrained()), value, comparedAs);
         }
         // No type of time has more than six decimals, so a wider one would round them alike.
-        Expression isFiner = Calls.of(
-                Function.MATCHES, Calls.cast(value, Type.TEXT), new Expression.Constant("\\.\\d{7}", Type.TEXT));
+        Expression isFiner = matches(value, "\\.\\d{7}");
         Expression isRead = switch (to.kind()) {
             case SMALLINT, INT, BIGINT, BOOLEAN, UUID -> Expressions.not(Calls.of(Function.IS_NULL, converted));
             case NUMERIC, REAL, DOUBLE -> isSame(converted, value, Type.NUMERIC);
-            case DATE, TIMESTAMP, TIMESTAMPTZ ->
+            case DATE, TIMESTAMP ->
+                Expressions.and(List.of(
+                        isSame(converted, value, Type.TIMESTAMP),
+                        isSame(converted, value, Type.TIMESTAMPTZ),
+                        matches(value, NAMES_NO_ZONE_BUT_UTC),
+                        Expressions.not(isFiner)));
+            case TIMESTAMPTZ ->
                 Expressions.and(List.of(isSame(converted, value, Type.TIMESTAMPTZ), Expressions.not(isFiner)));
             case TIME -> Expressions.and(List.of(isSame(converted, value, Type.INTERVAL), Expressions.not(isFiner)));
             // Nothing wider could show what the others drop, such as a key that a JSON object has twice.
             default -> Expression.FALSE;
         };
         return Expressions.or(List.of(isRead, isSame(converted, value, Type.TEXT)));
+    }
+
+    private static Expression matches(Expression value, String pattern) {
+        return Calls.of(
+                Function.MATCHES,
+                Calls.of(Function.LOWER, Calls.cast(value, Type.TEXT)),
+                new Expression.Constant(pattern, Type.TEXT));
     }
 
     private static Expression isSame(Expression one, Expression other, Type comparedAs) {

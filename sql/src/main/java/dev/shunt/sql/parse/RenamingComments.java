@@ -26,11 +26,23 @@ public final class RenamingComments {
 
     /** The "split from" and "merged with" comments. */
     public static List<Renaming> movesIn(List<SourceFile> files) {
+        return tablesIn(files).flatMap(table -> table.moves().stream()).toList();
+    }
+
+    /** Without those that are marked as done. */
+    public static List<Renaming> ofColumnsIn(List<SourceFile> files, String table) {
+        return tablesIn(files)
+                .flatMap(each -> of(each).stream())
+                .filter(comment ->
+                        comment.table().equals(table) && comment.column().isPresent())
+                .toList();
+    }
+
+    private static Stream<Definition.Table> tablesIn(List<SourceFile> files) {
         return files.stream()
                 .flatMap(file -> DefinitionParser.parse(file.text()).stream())
-                .flatMap(definition ->
-                        definition instanceof Definition.Table table ? table.moves().stream() : Stream.empty())
-                .toList();
+                .filter(Definition.Table.class::isInstance)
+                .map(Definition.Table.class::cast);
     }
 
     /** With those that are marked as done. The files must parse, but need not make a valid graph. */
