@@ -2,8 +2,8 @@ package dev.shunt.dbt;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.algebra.SourceFile;
-import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.syntax.Definition;
 import java.util.ArrayList;
 import java.util.List;
@@ -59,10 +59,10 @@ final class SourceTables {
 
     /** Whether the table is written as {@link #define} writes one, or has most of the source's columns. */
     static boolean mayDescribe(ManifestNode source, WrittenDefinition table) {
-        Set<String> has = new GraphReader()
-                .read(List.of(new SourceFile(table.name(), table.sql()))).tables().getFirst().fields().stream()
-                        .map(field -> field.name().toLowerCase(Locale.ROOT))
-                        .collect(Collectors.toSet());
+        Set<String> has = DefinitionParser.parse(table.sql()).stream()
+                .flatMap(parsed -> ((Definition.Table) parsed).columns().stream())
+                .map(column -> column.name().text().toLowerCase(Locale.ROOT))
+                .collect(Collectors.toSet());
         JsonNode columns = source.json().path("columns");
         long shared = columns.valueStream()
                 .filter(column -> has.contains(column.path("name").asText().toLowerCase(Locale.ROOT)))

@@ -2,6 +2,7 @@ package dev.shunt.merge;
 
 import com.github.difflib.DiffUtils;
 import com.github.difflib.UnifiedDiffUtils;
+import dev.shunt.algebra.Renaming;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.GraphText;
 import dev.shunt.value.SqlException;
@@ -58,6 +59,23 @@ record ConflictMessages(GraphText live, Optional<GraphText> folder, Authorship a
                         authorship
                                 .lastToEdit(former)
                                 .map(last -> " in " + last.inWords())
+                                .orElse(""));
+    }
+
+    String ofMissingValues(Renaming move, List<String> columns) {
+        String other = move.formerName();
+        return ("%s would have no values for %s: it is to be %s %s, but %s.%s\n\n"
+                        + "Nothing was changed. Use the live names of the table and its columns (shunt export shows them), and rename them in"
+                        + " another apply. Or delete the comment, to go without those values.")
+                .formatted(
+                        move.table(),
+                        Authorship.some(columns),
+                        move.kind().words(),
+                        other,
+                        live.isTable(other) ? "the live table has no such column" : "no live table has that name",
+                        authorship
+                                .lastToEdit(other)
+                                .map(last -> " It was last changed in %s.".formatted(last.inWords()))
                                 .orElse(""));
     }
 

@@ -1,14 +1,10 @@
 package dev.shunt.merge;
 
-import dev.shunt.algebra.Renaming;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.algebra.TableDefinition;
 import dev.shunt.change.Edits;
 import dev.shunt.planner.Refusal;
 import dev.shunt.sql.GraphReader;
-import dev.shunt.sql.parse.DefinitionParser;
-import dev.shunt.sql.parse.RenamingComments;
-import dev.shunt.sql.syntax.Definition;
 import dev.shunt.sql.text.DefinitionEdit;
 import dev.shunt.sql.text.DefinitionText;
 import dev.shunt.sql.text.GraphText;
@@ -20,6 +16,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -68,7 +65,7 @@ public final class Merge {
         if (requested.tracked()) {
             grants.ifPresent(this::mergeRights);
         }
-        edits.forEach(this::requireFormerTable);
+        folder.ifPresent(own -> edits.forEach(new MissingTables(live, own, requested, authorship)::requireNoneFor));
         List<DefinitionEdit> unseen = unseen();
         if (requested.spareUnseenChanges() && !unseen.isEmpty()) {
             throw new Refusal(conflicts().ofSameDefinitions(unseen));
@@ -221,57 +218,19 @@ public final class Merge {
         if (wasLive || !live.isTable(edit.name())) {
             return false;
         }
-        List<TableDefinition> base = tablesOf(edit.before());
-        return !base.isEmpty() && base.equals(tablesOf(live.get(edit.name())));
+        List<TableDefinition> base = tablesWith(edit.name(), edit.before());
+        return !base.isEmpty() && base.equals(tablesWith(edit.name(), live.get(edit.name())));
     }
 
-    private static List<TableDefinition> tablesOf(Optional<DefinitionText> text) {
+    /** A table of totals is bound together with the live one that it reads. */
+    private List<TableDefinition> tablesWith(String name, Optional<DefinitionText> text) {
+        Stream<DefinitionText> read = live.inputsOf(name).stream().flatMap(input -> live.get(input).stream());
+        String sql = Stream.concat(read, text.stream()).map(DefinitionText::sql).collect(Collectors.joining("\n;"));
         try {
-            return new GraphReader()
-                    .read(text.stream().map(Merge::alone).toList())
-                    .tables();
+            return new GraphReader().read(List.of(new SourceFile(name, sql))).tables();
         } catch (SqlException noTable) {
             return List.of();
         }
-    }
-
-    private static SourceFile alone(DefinitionText text) {
-        return new SourceFile(text.path(), text.sql());
-    }
-
-    /**
-     * A "renamed from" whose table is not live is passed over, so that old files serve a new cluster too. But if the table has been
-     * here and somebody else has renamed or dropped it, the author expects its rows, and would get none.
-     */
-    private void requireFormerTable(DefinitionEdit edit) {
-        if (!createsTable(edit)) {
-            return;
-        }
-        for (Renaming renaming : renamingsIn(edit)) {
-            String former = renaming.formerName();
-            if (renaming.column().isPresent() || live.isTable(former)) {
-                continue;
-            }
-            boolean inBase = requested.definitions().stream()
-                    .anyMatch(own ->
-                            own.name().equals(former) && !tablesOf(own.before()).isEmpty());
-            boolean wentElsewhere = !requested.tracked()
-                    && folder.get().get(former).isEmpty()
-                    && authorship.lastToEdit(former).isPresent()
-                    && authorship.lastToEdit(edit.name()).isEmpty();
-            if (inBase || wentElsewhere) {
-                throw new Refusal(conflicts().ofMissingTable(former, edit.name()));
-            }
-        }
-    }
-
-    private static List<Renaming> renamingsIn(DefinitionEdit edit) {
-        return edit.sqlAfter().stream()
-                .flatMap(sql -> DefinitionParser.parse(sql).stream())
-                .flatMap(definition -> definition instanceof Definition.Table table
-                        ? RenamingComments.of(table).stream()
-                        : Stream.empty())
-                .toList();
     }
 
     private List<DefinitionEdit> unseen() {

@@ -1,18 +1,14 @@
 package dev.shunt.merge;
 
-import static dev.shunt.testing.BrokenPromise.promised;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.Assertions.catchThrowable;
 
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.Edits;
 import dev.shunt.sql.text.GraphText;
-import dev.shunt.testing.BrokenPromise;
 import java.util.List;
 import java.util.Optional;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Ann applies after a migration of Bob's. */
 class ColleaguesEditTest {
@@ -103,19 +99,16 @@ class ColleaguesEditTest {
         assertThatThrownBy(() -> untracked(PAY, bobs, anns))
                 .hasMessageContaining("v was created in migration 2 by bob");
         untracked("", bobs, anns);
-        untracked(PAY, bobs, bobs.replace("n IS NOT NULL", "n > 3"));
-        untracked(PAY, bobs, PAY + "CREATE VIEW v AS SELECT * FROM pay");
+        String more = "; CREATE VIEW w AS TABLE pay";
+        untracked(PAY, bobs + more, bobs.replace("n IS NOT NULL", "n > 3") + more);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "It is the same request as an edit of his view, which a folder without a base may make",
-            withExceptions = BrokenPromise.class)
     void norDoesOneThatIsMuchLikeIt() {
         String bobs = PAY + "CREATE VIEW v AS SELECT sum(n) FROM pay";
 
-        Throwable refusal = catchThrowable(() -> untracked(PAY, bobs, PAY + "CREATE VIEW v AS SELECT max(n) FROM pay"));
-        promised(() -> assertThat(refusal).isNotNull());
+        assertThatThrownBy(() -> untracked(PAY, bobs, bobs.replace("sum", "max")))
+                .hasMessageContaining("v was created in migration 2 by bob");
     }
 
     private static void untracked(String before, String bobs, String anns) {
