@@ -17,6 +17,9 @@ import java.util.stream.Stream;
  * compare as unsigned bytes. No position is a prefix of another, and equal positions mean the same row.
  */
 public record RowOrder(List<Part> parts) {
+    /** From so many bytes on, it pays to compare them many at a time. */
+    private static final int LONG_PART = 64;
+
     public sealed interface Part {
         /** The one that it is made from, or -1. */
         int column();
@@ -217,7 +220,11 @@ public record RowOrder(List<Part> parts) {
             }
             parts.get(part).write(rows, row, scratch);
             byte[] bytes = scratch.array();
-            for (int at = start, end = Math.min(scratch.size(), length); at < end; at++) {
+            int end = Math.min(scratch.size(), length);
+            int same = end - start < LONG_PART
+                    ? 0
+                    : Arrays.mismatch(bytes, start, end, bound, offset + start, offset + end);
+            for (int at = same < 0 ? end : start + same; at < end; at++) {
                 if (bytes[at] != bound[offset + at]) {
                     return Byte.compareUnsigned(bytes[at], bound[offset + at]);
                 }

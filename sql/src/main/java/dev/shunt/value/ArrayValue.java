@@ -12,6 +12,9 @@ import java.util.stream.Stream;
 public record ArrayValue(List<Object> elements) implements Datum {
     public static final ArrayValue EMPTY = new ArrayValue(List.of());
 
+    private static final int VERY_LONG_BYTES = 256 << 10;
+    private static final int VERY_MANY_ELEMENTS = 8 << 10;
+
     public static ArrayValue of(Stream<?> elements) {
         return new ArrayValue(Arrays.asList(elements.toArray()));
     }
@@ -66,11 +69,29 @@ public record ArrayValue(List<Object> elements) implements Datum {
 
     @Override
     public void write(ByteWriter out) {
-        elements.forEach(element -> RowCodec.write(out, element));
+        if (elements instanceof PackedList packed) {
+            out.writeBytes(packed.bytes());
+        } else {
+            elements.forEach(element -> RowCodec.write(out, element));
+        }
     }
 
     @Override
     public void writeKey(ByteWriter out) {
+        if (elements instanceof PackedList packed
+                ? packed.bytes().length >= VERY_LONG_BYTES
+                : size() >= VERY_MANY_ELEMENTS) {
+            out.writeBytes(LongKeys.of(this, () -> {
+                var key = new ByteWriter();
+                writeKeysOfElements(key);
+                return key.toByteArray();
+            }));
+        } else {
+            writeKeysOfElements(out);
+        }
+    }
+
+    private void writeKeysOfElements(ByteWriter out) {
         elements.forEach(element -> KeyCodec.write(out, element));
     }
 

@@ -1,6 +1,8 @@
 package dev.shunt.value;
 
+import java.math.BigDecimal;
 import java.util.ArrayDeque;
+import java.util.Collection;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -19,19 +21,24 @@ interface JsonWalk {
     /** Comes after the parts of an array or an object. */
     default void end(Object container) {}
 
+    /** The usual classes come first, as a failed test against an interface is slow. */
+    static boolean isScalar(Object node) {
+        return node instanceof BigDecimal || node instanceof String || !(node instanceof List || node instanceof Map);
+    }
+
     static void over(Object root, JsonWalk visitor) {
-        record Open(Object container, Iterator<?> parts) {}
+        record Open(Object container, boolean isObject, Iterator<?> parts) {}
 
         var open = new ArrayDeque<Open>();
         Object node = root;
         while (true) {
             visitor.node(node);
             boolean first = true;
-            switch (node) {
-                case List<?> elements -> open.push(new Open(node, elements.iterator()));
-                case Map<?, ?> members ->
-                    open.push(new Open(node, members.entrySet().iterator()));
-                case null, default -> first = false;
+            if (isScalar(node)) {
+                first = false;
+            } else {
+                Collection<?> parts = node instanceof Map<?, ?> members ? members.entrySet() : (List<?>) node;
+                open.push(new Open(node, node instanceof Map, parts.iterator()));
             }
             for (; !open.isEmpty() && !open.peek().parts.hasNext(); first = false) {
                 visitor.end(open.pop().container);
@@ -40,7 +47,8 @@ interface JsonWalk {
                 return;
             }
             node = open.peek().parts.next();
-            if (node instanceof Map.Entry<?, ?> member) {
+            if (open.peek().isObject) {
+                var member = (Map.Entry<?, ?>) node;
                 visitor.part((String) member.getKey(), first);
                 node = member.getValue();
             } else {

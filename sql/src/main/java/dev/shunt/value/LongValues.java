@@ -54,14 +54,14 @@ public final class LongValues {
     private static long heapBytesOfNodes(Object root) {
         long[] bytes = {0};
         JsonWalk.over(
-                root,
-                node -> bytes[0] += switch (node) {
-                    case List<?> elements -> OBJECT_BYTES + (long) Integer.BYTES * elements.size();
-                    case Map<?, ?> members ->
-                        heapBytesOfAll(members.keySet()) + OBJECT_BYTES + (long) Integer.BYTES * members.size();
-                    case null, default -> heapBytes(node);
-                });
+                root, node -> bytes[0] += JsonWalk.isScalar(node) ? heapBytes(node) : heapBytesWithoutParts(node));
         return bytes[0];
+    }
+
+    private static long heapBytesWithoutParts(Object container) {
+        return container instanceof Map<?, ?> members
+                ? heapBytesOfAll(members.keySet()) + OBJECT_BYTES + (long) Integer.BYTES * members.size()
+                : OBJECT_BYTES + (long) Integer.BYTES * ((List<?>) container).size();
     }
 
     /** About how much of the heap the values take, the ordinary included. */

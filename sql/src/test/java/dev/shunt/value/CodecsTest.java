@@ -10,6 +10,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -68,6 +69,18 @@ class CodecsTest {
             assertThat(Integer.signum(byBytes)).as("%s and %s", left, right).isEqualTo(order == 0 ? 1 : order);
             assertThat(KeyCodec.canonical(left).equals(KeyCodec.canonical(right)))
                     .isEqualTo(order == 0);
+        }
+    }
+
+    @Test
+    void veryLongArraysThatDifferOnlyAtTheirEndsKeepTheirOwnKeys() {
+        for (String last : List.of("a", "b", "a")) {
+            ArrayValue array = ArrayValue.of(
+                    Stream.concat(Stream.generate(() -> "some text").limit(40_000), Stream.of(last)));
+            Object[] stored = RowCodec.decode(RowCodec.encode(new Object[] {array}));
+
+            assertThat(KeyCodec.read(new ByteReader(KeyCodec.encode(stored)))).isEqualTo(array);
+            assertThat(KeyCodec.encode(List.of(array))).isEqualTo(KeyCodec.encode(stored));
         }
     }
 
