@@ -11,8 +11,8 @@ Referrers lead from a looked-up row to the key that spreads the facts. So a chan
 **Fix.** Ranked facts move to a foreign key only if all their lookups go by it, as a table's rows always did. They then have no referrers, and a changed station does touch all its facts.
 That also ends the same fault for a key that is mostly NULL, and the choice of "the first" among several.
 
-**The way back.** A live index no longer counts as a precedent where other keys are looked up. So any change that lays those views out again builds the index by the facts' own key,
-and `apply --full-refresh` of the unchanged graph does so at once. The old index gives right rows meanwhile.
+**The way back.** A live index no longer counts as a precedent where other keys are looked up. So `shunt rebuild` of the joining view builds it by the facts' own key, while all views stay fresh.
+On a folder of 0.6 with 30,000 samples, the heaviest key went from 2,728 rows to 1. We had expected `apply --full-refresh` to do the same. It builds the new index, but live groups below go on being fed from the old one.
 
 **Test.** `SkewedKeysTest` draws graphs from eight kinds of facts, a busy and a rare lookup, and a window by the busy key, half of them through an edit. Nine facts in ten share one key.
 No write may read a twelfth of the facts. 200 seeds passed.

@@ -13,6 +13,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 class DeadlineTest {
     private final AtomicLong clock = new AtomicLong();
@@ -39,6 +40,17 @@ class DeadlineTest {
 
         IntStream.range(0, 8)
                 .forEach(_ -> assertThat(fanOut(1, ofMillis(2_900))).isEmpty());
+    }
+
+    /** The other side of that. */
+    @Test
+    @ExpectedToFail(
+            value = "A write's allowance leaves out the time in which it waits for a core",
+            withExceptions = AssertionError.class)
+    void aCostlyWriteOnAQuarterOfACoreIsStoppedWithinTenSeconds() {
+        clock.addAndGet(ofSeconds(10).toNanos());
+
+        assertThat(fanOut(1, ofMillis(2_500))).isPresent();
     }
 
     @ParameterizedTest
