@@ -60,6 +60,11 @@ class GraphTestsIT {
                 .contains("\"tests\"")
                 .doesNotContain("wrong");
         assertThat(test(home.toString(), "neither").exit()).isEqualTo(Exit.BAD_INPUT);
+
+        Files.writeString(
+                home.resolve("tests.yml"),
+                "unit_tests: [{name: off, model: doubled, config: {enabled: false}, expect: {rows: []}}]");
+        assertThat(test(home.toString()).exit()).as("no test ran").isEqualTo(Exit.UNDECIDED);
     }
 
     @Test
@@ -90,6 +95,41 @@ class GraphTestsIT {
                     .as("the hold was taken up, and not built again")
                     .isEqualTo(3);
             assertThat(Postgres.query(sql, "SELECT twice FROM doubled")).containsExactly(List.of("12.00"));
+        }
+    }
+
+    @Test
+    void anAuditNeitherSeesNorEndsAColleaguesHold() throws IOException, SQLException {
+        try (var cluster = LocalCluster.start(home, 1);
+                Connection sql = cluster.connect(0)) {
+            String limits = "CREATE VIEW limits AS SELECT %d AS most;";
+            Path mine = Files.createDirectory(home.resolve("mine"));
+            Files.writeString(mine.resolve("graph.sql"), GRAPH.formatted("amount") + limits.formatted(10));
+            Files.writeString(
+                    mine.resolve("tests.yml"),
+                    "data_tests: [{name: t, sql: 'SELECT marts.revenue.total FROM shunt.marts.revenue, limits WHERE total > most'}]");
+            assertThat(cluster.shunt("apply", mine.toString(), "--yes", "--track")
+                            .exit())
+                    .isZero();
+            Postgres.execute(sql, "INSERT INTO orders VALUES (1, 'north', 'paid', 5); FLUSH");
+            Path theirs = cluster.graph(GRAPH.formatted("amount") + limits.formatted(100));
+            assertThat(cluster.shunt("apply", theirs.toString(), "--yes", "--hold", "--author", "bo")
+                            .exit())
+                    .isZero();
+
+            Files.writeString(mine.resolve("graph.sql"), GRAPH.formatted("3 * amount") + limits.formatted(10));
+            Result beside = cluster.shunt("apply", mine.toString(), "--yes", "--audit", "--no-wait");
+            assertThat(beside.exit()).as("%s", beside).isEqualTo(Exit.ROLLED_BACK);
+
+            for (int most : List.of(10, 1_000)) {
+                Files.writeString(
+                        theirs.resolve("tests.yml"),
+                        "data_tests: [{name: t, sql: 'SELECT * FROM limits WHERE most > %d'}]".formatted(most));
+                Result same = cluster.shunt("apply", theirs.toString(), "--yes", "--audit", "--author", "ci");
+                assertThat(same.exit()).as("%s", same).isEqualTo(most == 10 ? Exit.WRONG_ANSWER : Exit.REFUSED);
+                assertThat(Postgres.query(sql, "SELECT phase FROM shunt.migrations WHERE id = 2"))
+                        .containsExactly(List.of("held"));
+            }
         }
     }
 

@@ -10,8 +10,10 @@ import dev.shunt.sql.WrittenDefinition;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -34,8 +36,12 @@ public final class DbtProject {
 
     private final FullRefresh fullRefresh;
 
-    private DbtProject(Path folder, Path manifestFile, boolean isDetached) throws IOException {
-        JsonNode manifest = read(manifestFile);
+    /** Empty if only a manifest was named, which is taken as it is. */
+    private final Optional<ProjectFiles> sources;
+
+    private DbtProject(
+            Path folder, Path manifestFile, JsonNode manifest, boolean isDetached, Optional<ProjectFiles> sources) {
+        this.sources = sources;
         this.fullRefresh = FullRefresh.of(manifest, manifestFile);
         this.isDetached = isDetached;
         this.folder = folder;
@@ -53,9 +59,10 @@ public final class DbtProject {
         if (!Files.exists(manifest)) {
             throw new IOException(folder + " is a dbt project without target/manifest.json. Run dbt compile first.");
         }
-        var project = new DbtProject(folder, manifest, false);
-        project.requireCurrent();
-        return project;
+        JsonNode json = read(manifest);
+        var sources = new ProjectFiles(folder, manifest, json);
+        sources.requireAsCompiled();
+        return new DbtProject(folder, manifest, json, false, Optional.of(sources));
     }
 
     public static DbtProject ofManifest(Path manifest) throws IOException {
@@ -65,7 +72,9 @@ public final class DbtProject {
         return new DbtProject(
                 inProject ? above : beside,
                 manifest,
-                !(inProject && manifest.toAbsolutePath().endsWith("target/manifest.json")));
+                read(manifest),
+                !(inProject && manifest.toAbsolutePath().endsWith("target/manifest.json")),
+                Optional.empty());
     }
 
     /** Where the paths of {@link #graph} start from. */
@@ -133,6 +142,11 @@ public final class DbtProject {
             files.add(ModelGrants.addTo(models.view(model), model, warnings));
             indexes.collect(model, files.getLast());
         });
+        tables.comments(nodes.values().stream()
+                        .filter(ManifestNode::isRelation)
+                        .map(ManifestNode::name)
+                        .collect(Collectors.toSet()))
+                .ifPresent(files::add);
         return indexes.addedTo(files);
     }
 
@@ -145,17 +159,57 @@ public final class DbtProject {
     public List<DataTest> dataTests() {
         var models = new Models(
                 nodes.values().stream().filter(ManifestNode::isRelation).toList(), fullRefresh);
-        return ofType("test").stream().map(models::dataTest).toList();
+        return ofType("test").stream()
+                .map(test -> models.dataTest(test, holdersOfEphemeralInputs(test)))
+                .toList();
     }
 
-    /** The table or view that a unit test means, once {@link #graph} has chosen the names. */
-    public String nameOf(Reference reference) {
-        List<ManifestNode> found = nodes.values().stream()
-                .filter(node -> node.isRelation() || node.type().equals("model"))
-                .filter(node -> node.text("name").equals(reference.name())
-                        && node.text("source_name").equals(reference.source().orElse("")))
+    /** dbt has put such a model into the test too, so the test's SQL names nothing that an edit of the model changes. */
+    private List<String> holdersOfEphemeralInputs(ManifestNode test) {
+        var open = new ArrayDeque<>(test.inputs().stream()
+                .filter(id -> nodes.containsKey(id) && nodes.get(id).isEphemeral())
+                .toList());
+        var seen = new HashSet<>(open);
+        var holders = new ArrayList<String>();
+        while (!open.isEmpty()) {
+            String ephemeral = open.remove();
+            for (ManifestNode reader : ofType("model")) {
+                if (reader.inputs().contains(ephemeral) && seen.add(reader.id())) {
+                    if (reader.isEphemeral()) {
+                        open.add(reader.id());
+                    } else {
+                        holders.add(reader.name());
+                    }
+                }
+            }
+        }
+        return holders;
+    }
+
+    /** Empty unless it is a model with versions. */
+    public List<String> versionsOf(Reference model) {
+        return named(model)
+                .map(node -> node.text("version"))
+                .filter(version -> !version.isEmpty())
                 .toList();
-        if (found.size() > 1) {
+    }
+
+    private Stream<ManifestNode> named(Reference reference) {
+        return nodes.values().stream()
+                .filter(node -> node.isRelation() || node.isEphemeral())
+                .filter(node -> node.text("name").equals(reference.name())
+                        && node.text("source_name").equals(reference.source().orElse("")));
+    }
+
+    /** The table or view that a unit test means, once {@link #graph} has chosen the names. Without a version, a model is its latest. */
+    public String nameOf(Reference reference) {
+        List<ManifestNode> found = named(reference)
+                .filter(node -> node.text("version").equals(reference.version().orElse(node.text("latest_version"))))
+                .toList();
+        if (found.isEmpty() && reference.version().isPresent()) {
+            throw new IllegalArgumentException(
+                    reference.name() + " has no version " + reference.version().get());
+        } else if (found.size() > 1) {
             throw new IllegalArgumentException("%s may be %s or %s"
                     .formatted(
                             reference.name(), found.get(0).label(), found.get(1).label()));
@@ -198,23 +252,18 @@ public final class DbtProject {
         return nodes.values().stream().filter(node -> node.type().equals(type)).toList();
     }
 
-    private void requireCurrent() throws IOException {
-        for (ManifestNode model : ofType("model")) {
-            Path file = folder.resolve(model.path());
-            if (isOwn(model)
-                    && !(Files.exists(file)
-                            && linesOf(Files.readString(file)).equals(linesOf(model.text("raw_code"))))) {
-                throw new IOException(file + " has changed since the manifest was made. Run dbt compile first.");
-            }
+    /**
+     * Refuses a project's folder in which a file is newer than the manifest. Unit tests are read from the YAML files themselves, so this
+     * is only for what may go live.
+     */
+    public void requireNoLaterEdit() throws IOException {
+        if (sources.isPresent()) {
+            sources.get().requireNoneNewer();
         }
     }
 
     private boolean isOwn(ManifestNode node) {
         return node.text("package_name").equals(name);
-    }
-
-    private static List<String> linesOf(String text) {
-        return text.strip().lines().toList();
     }
 
     private void requireInputs(SourceTables tables) {

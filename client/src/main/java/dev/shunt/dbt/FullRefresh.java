@@ -44,7 +44,8 @@ record FullRefresh(Macros macros, boolean wasAskedFor) {
                 .valueStream()
                 .map(cte -> cte.path("sql").asText())
                 .collect(Collectors.joining("\n"));
-        var branch = new IncrementalBranch(model.text("raw_code") + "\n" + ephemerals, macros.calledBy(model), sql);
+        var branch = new IncrementalBranch(
+                model.text("raw_code") + "\n" + ephemerals, macros.calledBy(model), sql, model.qualifiedName());
         if (branch.isCompiledIn()) {
             throw new IllegalArgumentException(
                     model.label()

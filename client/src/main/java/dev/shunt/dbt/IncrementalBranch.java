@@ -25,8 +25,10 @@ final class IncrementalBranch {
     private final List<Template> model;
     private final List<Macro> macros;
     private final String compiled;
+    private final String ownName;
 
-    IncrementalBranch(String template, List<Macro> macros, String sql) {
+    IncrementalBranch(String template, List<Macro> macros, String sql, String ownName) {
+        this.ownName = ownName;
         this.model = Template.parse(template);
         this.macros = macros;
         this.compiled = Template.onOneLine(sql);
@@ -80,13 +82,14 @@ final class IncrementalBranch {
                 && isShownBy(textsIn(arms.getLast().body().stream()), allTexts());
     }
 
-    /** Whether the SQL lacks something that these pieces always print. A model that has its own name is refused anyway. */
+    /** Whether the SQL lacks something that these pieces always print. */
     private boolean isMissing(List<Template> pieces, List<Macro> callable) {
         return Template.allIn(pieces).noneMatch(IncrementalBranch::returns)
                 && pieces.stream().anyMatch(piece -> switch (piece) {
                     case Text(String sql) -> !compiled.toLowerCase(Locale.ROOT).contains(sql.toLowerCase(Locale.ROOT));
                     case Code(String code, boolean isPrinted) ->
-                        isPrinted && (code.equals("this") || isCallMissing(code, callable));
+                        isPrinted
+                                && (code.equals("this") ? !compiled.contains(ownName) : isCallMissing(code, callable));
                     case Block _ -> false;
                 });
     }

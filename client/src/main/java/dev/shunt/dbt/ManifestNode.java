@@ -39,6 +39,10 @@ record ManifestNode(String id, JsonNode json, boolean keepsSchema) {
         };
     }
 
+    boolean isEphemeral() {
+        return type().equals("model") && !isRelation();
+    }
+
     List<String> inputs() {
         return json.path("depends_on")
                 .path("nodes")

@@ -5,6 +5,7 @@ import dev.shunt.algebra.SourceFile;
 import dev.shunt.graphtest.DataTest;
 import java.util.Collection;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
@@ -50,7 +51,7 @@ final class Models {
                         + withOwnNames(code).stripTrailing() + "\n;\n");
     }
 
-    DataTest dataTest(ManifestNode test) {
+    DataTest dataTest(ManifestNode test, List<String> alsoOf) {
         String query = withOwnNames(compiledCodeOf(test));
         JsonNode limit = test.config("limit");
         return new DataTest(
@@ -60,7 +61,8 @@ final class Models {
                 test.config("fail_calc").asText(DataTest.COUNT),
                 Optional.of(test.config("error_if").asText(DataTest.ANY))
                         .filter(_ -> !test.config("severity").asText().equalsIgnoreCase("warn")),
-                test.config("warn_if").asText(DataTest.ANY));
+                test.config("warn_if").asText(DataTest.ANY),
+                alsoOf);
     }
 
     private static String compiledCodeOf(ManifestNode node) {

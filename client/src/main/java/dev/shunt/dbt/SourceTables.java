@@ -3,27 +3,34 @@ package dev.shunt.dbt;
 import com.fasterxml.jackson.databind.JsonNode;
 import dev.shunt.algebra.SourceFile;
 import dev.shunt.sql.WrittenDefinition;
+import dev.shunt.sql.parse.Comments;
 import dev.shunt.sql.parse.DefinitionParser;
 import dev.shunt.sql.syntax.Definition;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
-/** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. Their indexes and grants, the grants on schemas and the live time zone stay too. */
+/** The base tables: all that are live, as dbt never drops a source, and those that sources define in full. Their indexes and grants, the grants on schemas, comments and the live time zone stay too. */
 final class SourceTables {
     private static final Pattern HEAD_OF_A_DEFINITION = Pattern.compile("CREATE TABLE \".+\" \\(\n  \\S");
 
     private final Map<String, String> statements = new TreeMap<>();
     private final Map<String, String> grants = new TreeMap<>();
+    private final Set<String> liveNames;
+    private final Comments comments;
 
     SourceTables(List<SourceFile> live, List<ManifestNode> sources) {
         List<WrittenDefinition> written = WrittenDefinition.allIn(live);
+        liveNames = written.stream().map(WrittenDefinition::name).collect(Collectors.toSet());
+        comments = Comments.in(live);
         written.stream()
                 .filter(definition -> !definition.isView() || definition.name().equals(Definition.TimeZone.NAME))
                 .forEach(table -> statements.put(table.name(), table.sql()));
@@ -45,6 +52,22 @@ final class SourceTables {
         return Stream.concat(
                         tables, granted.isEmpty() ? Stream.empty() : Stream.of(new SourceFile("grants.sql", granted)))
                 .toList();
+    }
+
+    /** A project cannot write one, so all stay but those on what it drops. {@code relations} are the project's. */
+    Optional<SourceFile> comments(Set<String> relations) {
+        Predicate<String> stays = name -> has(name) || relations.contains(name) || !liveNames.contains(name);
+        String text = comments.names().stream()
+                .sorted()
+                .flatMap(name -> comments.named(name).stream())
+                .filter(comment -> switch (comment.subject()) {
+                    case Comments.OfSchema _ -> true;
+                    case Comments.OfRelation(String relation) -> stays.test(relation);
+                    case Comments.OfColumn(String relation, String _) -> stays.test(relation);
+                })
+                .map(comment -> comment.sql() + ";\n")
+                .collect(Collectors.joining());
+        return text.isEmpty() ? Optional.empty() : Optional.of(new SourceFile("comments.sql", text));
     }
 
     /** Types alone may be no more than documentation, so they define only a table that is not there yet. */

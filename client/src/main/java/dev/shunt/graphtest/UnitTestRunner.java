@@ -3,6 +3,7 @@ package dev.shunt.graphtest;
 import dev.shunt.algebra.Field;
 import dev.shunt.algebra.Graph;
 import dev.shunt.algebra.SourceFile;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.expression.Clock;
 import dev.shunt.expression.Expression;
@@ -29,13 +30,17 @@ public final class UnitTestRunner {
 
     private final Map<String, List<Field>> fields = new HashMap<>();
     private final Map<String, ViewDefinition> views = new HashMap<>();
+    private final Map<String, TableDefinition> tables = new HashMap<>();
     private final Function<Reference, String> names;
     private final Fixtures fixtures;
 
     /** {@code names} gives the table or view that a test refers to. Throws a {@link SqlException} for a mistake in the graph. */
     public UnitTestRunner(List<SourceFile> sources, Function<Reference, String> names) {
-        Graph graph = new GraphReader().read(sources);
-        graph.tables().forEach(table -> fields.put(table.name(), table.fields()));
+        Graph graph = GraphReader.givingEveryTableARowId().read(sources);
+        graph.tables().forEach(table -> {
+            fields.put(table.name(), table.fields());
+            tables.put(table.name(), table);
+        });
         graph.readableViews().forEach(view -> {
             fields.put(view.name(), view.fields());
             views.put(view.name(), view);
@@ -45,12 +50,14 @@ public final class UnitTestRunner {
     }
 
     public Outcome run(UnitTest test) {
-        if (test.whySkipped().isPresent()) {
+        if (!test.isEnabled()) {
+            return Outcome.withoutRows(test.name(), test.place(), Verdict.SKIPPED, "it is not enabled");
+        } else if (test.needsCompiling()) {
             return Outcome.withoutRows(
                     test.name(),
                     test.place(),
-                    Verdict.SKIPPED,
-                    test.whySkipped().get());
+                    Verdict.ERROR,
+                    "only dbt can compile its overrides. Name the other tests, or disable this one");
         }
         try {
             return new Run(test).compare();
@@ -66,6 +73,10 @@ public final class UnitTestRunner {
             throw new IllegalArgumentException("the graph has no table or view " + name);
         }
         return known;
+    }
+
+    private static boolean isSeed(ViewDefinition view) {
+        return Definitions.inputs(view.query()).isEmpty();
     }
 
     private final class Run {
@@ -84,10 +95,11 @@ public final class UnitTestRunner {
                 if (!unread.add(name)) {
                     throw new IllegalArgumentException(name + " is given twice");
                 }
-                rows.add(
-                        name,
-                        fields.get(name),
-                        fixtures.read(given.rows(), name, fields.get(name)).rows());
+                if (tables.containsKey(name)) {
+                    rows.add(name, fields.get(name), fixtures.rowsOf(given.rows(), tables.get(name)));
+                } else if (!(given.rows() instanceof UnitTest.Rows.Own && isSeed(views.get(name)))) {
+                    rows.add(name, fields.get(name), fixtures.rowsOf(given.rows(), name, fields.get(name)));
+                }
             }
         }
 
@@ -96,7 +108,7 @@ public final class UnitTestRunner {
             if (!views.containsKey(name)) {
                 throw new IllegalArgumentException(name + " is a table, and only a view can be tested");
             }
-            Fixtures.Table expected = fixtures.read(test.expected(), name, fields.get(name));
+            Fixtures.Table expected = fixtures.expected(test.expected(), name, fields.get(name));
             List<Object[]> actual = evaluate(views.get(name));
             if (!unread.isEmpty()) {
                 throw new IllegalArgumentException(

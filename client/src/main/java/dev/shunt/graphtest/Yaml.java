@@ -51,6 +51,10 @@ record Yaml(Path file, Node node) {
         return node instanceof MappingNode;
     }
 
+    boolean isList() {
+        return node instanceof SequenceNode;
+    }
+
     String text() {
         if (node instanceof ScalarNode scalar) {
             return scalar.getValue();

@@ -13,11 +13,16 @@ import dev.shunt.algebra.TableDefinition;
 import dev.shunt.algebra.ViewDefinition;
 import dev.shunt.client.GraphFolder;
 import dev.shunt.codec.Sha256;
+import dev.shunt.graphtest.DataTest;
+import dev.shunt.graphtest.TestFiles;
+import dev.shunt.graphtest.UnitTest;
 import dev.shunt.sql.GraphReader;
+import dev.shunt.sql.parse.Comments;
 import dev.shunt.sql.text.GraphText;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.FileTime;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.BeforeEach;
@@ -254,6 +259,7 @@ class DbtProjectTest {
             {{ m() }} | {% if not is_incremental() %} where n > 0 {% else %} where n > 3 {% endif %} | where n > 0 | false
             {{ m() }} | {% if is_incremental() %} {{ a }} {% else %} where n > 0 {% endif %} | where n > 0 | false
             {% if is_incremental() %} where {{ a }} in {{ this }} {% endif %} | x | where n > 0 | false
+            {% if is_incremental() %} /* {{ this }} */ {{ a }} {% endif %} | x | /* "shunt"."analytics"."customers" */ where n > 3 | true
             {% if not should_full_refresh() %} where n > 3 {% endif %} | x | where n > 3 | true
             """)
     void anIncrementalModelNeedsAFullRefreshUnlessItsSqlShowsThatItHasNoFilter(
@@ -537,6 +543,101 @@ class DbtProjectTest {
                 .isEmpty();
         Files.createSymbolicLink(file, Files.move(file, elsewhere.resolve("countries.csv")));
         assertThatThrownBy(() -> earlier.earlierGraph(List.of(), warnings::add)).hasMessageContaining("checksum");
+    }
+
+    @Test
+    void commentsStayUnlessTheirSubjectIsDropped() throws IOException {
+        List<SourceFile> live = List.of(new SourceFile("live.sql", """
+                CREATE TABLE other (id INT); CREATE INDEX by_id ON other (id);
+                CREATE VIEW gone AS SELECT 1 AS n; CREATE VIEW customers AS SELECT 1 AS n;
+                COMMENT ON TABLE other IS 'first'; COMMENT ON COLUMN other.id IS 'a'; COMMENT ON INDEX by_id IS 'b';
+                COMMENT ON SCHEMA public IS 'c'; COMMENT ON VIEW customers IS 'd'; COMMENT ON VIEW gone IS 'e';
+                COMMENT ON TABLE other IS 'second'
+                """));
+
+        assertThat(Comments.in(DbtProject.inFolder(project).graph(live, warnings::add))
+                        .differingFrom(Comments.in(live)))
+                .containsExactly("comment on gone");
+    }
+
+    @Test
+    void aTestOfAnEphemeralModelIsOfItsReaders() throws IOException {
+        manifest.withObject("/nodes/test.teashop.revenue_is_positive/depends_on")
+                .putArray("nodes")
+                .add("model.teashop.paid_orders");
+        graph("");
+
+        assertThat(DbtProject.inFolder(project).dataTests())
+                .flatExtracting(DataTest::alsoOf)
+                .containsExactlyInAnyOrder("customers", "daily_revenue");
+    }
+
+    @Test
+    void aUnitTestIsOfEachVersionThatItNamesAndABareNameIsTheLatest() throws IOException {
+        ObjectNode first = model("customers").put("version", 1).put("latest_version", 2);
+        manifest.withObject("/nodes")
+                .set(
+                        "model.teashop.customers.v2",
+                        first.deepCopy()
+                                .put("version", 2)
+                                .put("alias", "customers_v2")
+                                .put("relation_name", "customers_v2"));
+        graph("");
+        Files.writeString(project.resolve("models/marts/schema.yml"), """
+                unit_tests:
+                - {name: all, model: customers, expect: {rows: []}}
+                - {name: new, model: customers, versions: {include: [2]}, expect: {rows: []}}
+                - {name: old, model: customers, versions: {exclude: [2]}, expect: {rows: []}}
+                - {name: ref, model: "ref('customers', v=1)", expect: {rows: []}}
+                """);
+        DbtProject dbt = DbtProject.inFolder(project);
+        List<UnitTest> tests = new TestFiles(project, true).unitTests();
+
+        assertThat(tests.stream().flatMap(test -> test.forVersions(dbt.versionsOf(test.model())).stream()))
+                .extracting(test -> test.name() + " " + dbt.nameOf(test.model()))
+                .containsExactly(
+                        "all_v1 customers",
+                        "all_v2 customers_v2",
+                        "new_v2 customers_v2",
+                        "old_v1 customers",
+                        "ref customers");
+        assertThat(dbt.nameOf(tests.getFirst().model())).isEqualTo("customers_v2");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"tests/revenue_is_positive.sql", "macros/m.sql"})
+    void aTestOrMacroThatWasEditedSinceIsRefused(String path) throws IOException {
+        String macro = "{% macro m() %}\n1\n{% endmacro %}";
+        Files.writeString(
+                Files.createDirectory(project.resolve("macros")).resolve("m.sql"),
+                "{# one #}\r\n" + macro.replace("\n", "\r\n"));
+        manifest.withObject("/macros/macro.teashop.m")
+                .put("resource_type", "macro")
+                .put("package_name", "teashop")
+                .put("original_file_path", "macros/m.sql")
+                .put("macro_sql", macro);
+        graph("");
+
+        Files.writeString(project.resolve(path), macro.replace('1', '2'));
+
+        assertThatThrownBy(() -> graph("")).hasMessageContainingAll(path, "dbt compile");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"dbt_project.yml", "models/marts/schema.yml", "models/new.sql"})
+    void soIsAnyFileThatIsNewerThanTheManifest(String path) throws IOException {
+        manifest.withObject("/metadata").put("generated_at", "2026-04-07T09:05:00Z");
+        graph("");
+        DbtProject.inFolder(project).requireNoLaterEdit();
+
+        Path compiled = project.resolve("target/manifest.json");
+        Files.setLastModifiedTime(
+                Files.writeString(project.resolve(path), ""),
+                FileTime.from(Files.getLastModifiedTime(compiled).toInstant().plusSeconds(2)));
+
+        assertThatThrownBy(DbtProject.inFolder(project)::requireNoLaterEdit)
+                .hasMessageContainingAll(path, "dbt compile");
+        DbtProject.ofManifest(compiled).requireNoLaterEdit();
     }
 
     private String asApplied() throws IOException {

@@ -11,6 +11,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -25,6 +26,11 @@ class UnitTestsTest {
             CREATE VIEW revenue AS SELECT zip, sum(amount) AS total FROM paid GROUP BY zip;
             CREATE VIEW recent AS SELECT id, at::date AS day FROM orders WHERE at > now() - INTERVAL '1 day';
             CREATE VIEW zips AS SELECT zip::int AS zip FROM orders;
+            CREATE TABLE notes (order_id INT, note TEXT);
+            CREATE VIEW noted AS SELECT o.zip, jsonb_agg(n) AS notes FROM orders o LEFT JOIN notes n ON n.order_id = o.id GROUP BY o.zip;
+            CREATE VIEW ordered AS SELECT to_jsonb(o) ->> 'zip' AS zip FROM notes n LEFT JOIN orders o ON o.zip = n.note;
+            CREATE VIEW regions AS SELECT * FROM (VALUES ('1', INTERVAL '1 month', DATE '2026-01-01')) v (zip, term, since);
+            CREATE VIEW placed AS SELECT zip, term, since FROM orders JOIN regions USING (zip);
             """;
 
     @TempDir
@@ -38,11 +44,44 @@ class UnitTestsTest {
             revenue | {input: paid, rows: [&a {zip: 1.10, amount: 1}, {<<: *a, amount: 2}]} | rows: [{zip: '1.10', total: 3}]
             revenue | {input: paid, format: csv, rows: "zip, amount\\\\n,1\\\\n"} | format: sql, rows: 'SELECT NULL AS zip, 1 AS total'
             paid    | {input: orders, rows: [{status: paid, extra: '{"a": 1}'}]} | rows: [{extra: '{"a": 1}'}]
+            noted   | {input: orders, rows: [{id: 1}]}, {input: notes, rows: [{order_id: 1, note: a}]} | rows: [{notes: '[{"order_id": 1, "note": "a"}]'}]
+            noted   | {input: orders, rows: [{id: 1}]}, {input: notes, rows: []} | rows: [{notes: '[null]'}]
+            ordered | {input: orders, rows: [{zip: a}]}, {input: notes, rows: [{note: a}]} | rows: [{zip: a}]
+            placed  | {input: orders, rows: [{zip: 1}]}, {input: "ref('regions')"} | rows: [{term: 1 mon, since: 2026-01-01 00:00}]
+            revenue | {input: paid, format: csv, rows: "zip,amount\\\\n\\\\n1,1\\\\n  \\\\n"} | rows: [{zip: 1, total: 1}]
             """)
     void passes(String model, String given, String expect) throws IOException {
         Outcome outcome = run(model, given.replace("\\\\", "\\"), expect, "");
 
         assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(Verdict.PASSED);
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '`', textBlock = """
+            revenue | {input: paid, format: csv, rows: "amount,zip\\n1,tea  \\n"} | rows: [{zip: tea}]               | FAILED
+            paid    | {input: orders, rows: [{status: paid, amount: 4.5}]}       | rows: [{amount: 4.504}]          | FAILED
+            placed  | {input: orders, rows: [{zip: 1}]}                          | rows: [{term: 30 days}]          | FAILED
+            placed  | {input: orders, rows: [{zip: 1}]}                          | rows: [{since: 2026-01-01 10:00}] | ERROR
+            zips    | {input: orders, rows: []}                                  | format: csv, rows: 'zip 1'       | ERROR
+            zips    | {input: orders, format: csv, rows: '1,2'}                  | rows: []                         | ERROR
+            paid    | {input: orders, rows: [{id: 1}, {id: 1}]}                  | rows: []                         | ERROR
+            revenue | {input: paid}                                              | rows: []                         | ERROR
+            """)
+    void doesNotPass(String model, String given, String expect, Verdict verdict) throws IOException {
+        Outcome outcome = run(model, given, expect, "");
+
+        assertThat(outcome.verdict()).as("%s", outcome).isEqualTo(verdict);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"unit_tests", "data_tests", "tests"})
+    void testsBelowAModelAreRefusedAndNotPassedOver(String key) throws IOException {
+        Files.writeString(folder.resolve("compose.yml"), "services:\n  tests: {{ image }}\n{% if x %}");
+        Files.writeString(folder.resolve("schema.yml"), "models:\n- name: paid\n  " + key + ": [not_null]");
+        var files = new TestFiles(folder, false);
+
+        assertThatThrownBy(key.equals("unit_tests") ? files::unitTests : files::dataTests)
+                .hasMessageContainingAll("schema.yml:3", "top level");
     }
 
     @Test
@@ -111,6 +150,7 @@ class UnitTestsTest {
             rows: [{zip: [1]}]        | in quotes
             rows: [                   | is not YAML
             format: csv, fixture: few | 0 files
+            rows: [], fixture: few    | both rows and a fixture
             """)
     void aMistakeInTheYamlIsNamed(String expect, String message) {
         assertThatThrownBy(() -> run("zips", "", expect, "")).hasMessageContaining(message);
@@ -119,10 +159,11 @@ class UnitTestsTest {
     @ParameterizedTest
     @CsvSource(delimiter = '|', textBlock = """
             config: {enabled: false}                     | SKIPPED
-            overrides: {vars: {rate: 2}}                 | SKIPPED
+            config: {enabled: no}                        | SKIPPED
+            overrides: {vars: {rate: 2}}                 | ERROR
             overrides: {macros: {is_incremental: false}} | PASSED
             """)
-    void onlyWhatNeedsDbtOrIsDisabledIsSkipped(String more, Verdict verdict) throws IOException {
+    void onlyWhatIsDisabledIsSkipped(String more, Verdict verdict) throws IOException {
         assertThat(run("zips", "{input: orders, rows: []}", "rows: []", ", " + more)
                         .verdict())
                 .isEqualTo(verdict);
@@ -161,13 +202,16 @@ class UnitTestsTest {
     }
 
     @Test
-    void aDataTestReadsOnlyTheHeldVersion() {
+    void aDataTestReadsTheHeldVersionOfJustWhatChanges() {
         HeldQuery query = HeldQuery.of(dataTest(
                 "WITH a AS (TABLE \"B\") SELECT 'c' FROM a, marts.c WHERE x IN (SELECT x FROM public.a, marts.c);"));
 
-        assertThat(query.sql())
+        assertThat(query.sql(Set.of("B", "a", "marts.c")))
                 .isEqualTo(
-                        "WITH a AS (TABLE held.\"B\") SELECT 'c' FROM a, held.marts.c WHERE x IN (SELECT x FROM public.held.a, held.marts.c)");
+                        "WITH a AS (TABLE held.\"B\") SELECT 'c' FROM a, held.marts.c WHERE x IN (SELECT x FROM held.a, held.marts.c)");
+        assertThat(HeldQuery.of(dataTest("SELECT m.c.x, public.a.*, a.y, m.d.z FROM shunt.public.a, m.c, m.d"))
+                        .sql(Set.of("a", "m.c")))
+                .isEqualTo("SELECT held.m.c.x, held.a.*, a.y, m.d.z FROM held.a, held.m.c, m.d");
     }
 
     @Test
@@ -179,7 +223,7 @@ class UnitTestsTest {
     }
 
     private static DataTest dataTest(String sql) {
-        return new DataTest("t", "t.yml:1", sql, DataTest.COUNT, Optional.of(DataTest.ANY), DataTest.ANY);
+        return new DataTest("t", "t.yml:1", sql, DataTest.COUNT, Optional.of(DataTest.ANY), DataTest.ANY, List.of());
     }
 
     private Outcome run(String model, String given, String expect, String more) throws IOException {

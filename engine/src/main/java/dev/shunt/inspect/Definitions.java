@@ -68,7 +68,7 @@ public final class Definitions {
             case Relation.Window window ->
                 window.calls().stream()
                         .filter(call -> call.kind().isForFirstRow() && !Facts.equalMeansSame(call.argument()))
-                        .map(call -> equalButUnlike(window, call.argument()));
+                        .map(call -> equalButUnlike(window.input(), window.partition(), call.argument()));
             case Relation.Sort sort
             when sort.limit().isPresent() || sort.offset() > 0 ->
                 Stream.of(repeated(sort.input(), SortKey.values(sort.order())));
@@ -81,16 +81,53 @@ public final class Definitions {
         return !parts(query).flatMap(Definitions::chosenValues).allMatch(Facts::equalMeansSame);
     }
 
+    /**
+     * For each value that it picks among equal ones, a query that has a row if some of those look different. A view that makes text or
+     * JSON of its pick, or adds it to a date, then has more than one right answer.
+     */
+    static Stream<Relation> choicesAmongEqualValues(Relation query) {
+        return parts(query).flatMap(part -> switch (part) {
+            case Relation.Aggregate groups ->
+                Stream.concat(
+                        choices(groups.input(), groups.keys(), groups.keys().stream()),
+                        groups.calls().stream()
+                                .filter(Definitions::picks)
+                                .flatMap(call -> choices(
+                                        new Relation.Filter(groups.input(), call.filter()),
+                                        groups.keys(),
+                                        Stream.of(call.argument()))));
+            case Relation.Window window ->
+                choices(
+                        window.input(),
+                        window.partition(),
+                        window.calls().stream()
+                                .filter(call ->
+                                        call.kind() == WindowCall.Kind.MIN || call.kind() == WindowCall.Kind.MAX)
+                                .map(WindowCall::argument));
+            case Relation.SetOperation set
+            when set.operator() != SetOperator.UNION || !set.all() ->
+                choices(
+                        new Relation.SetOperation(SetOperator.UNION, true, set.left(), set.right()),
+                        Expressions.identity(set.types()),
+                        chosenValues(set));
+            default -> Stream.empty();
+        });
+    }
+
+    private static Stream<Relation> choices(Relation rows, List<Expression> group, Stream<Expression> values) {
+        return values.filter(value -> !Facts.equalMeansSame(value)).map(value -> equalButUnlike(rows, group, value));
+    }
+
+    private static boolean picks(AggregateCall call) {
+        return call.distinct() || call.kind() == AggregateCall.Kind.MIN || call.kind() == AggregateCall.Kind.MAX;
+    }
+
     private static Stream<Expression> chosenValues(Relation part) {
         return switch (part) {
             case Relation.Aggregate groups ->
                 Stream.concat(
                         groups.keys().stream(),
-                        groups.calls().stream()
-                                .filter(call -> call.distinct()
-                                        || call.kind() == AggregateCall.Kind.MIN
-                                        || call.kind() == AggregateCall.Kind.MAX)
-                                .map(AggregateCall::argument));
+                        groups.calls().stream().filter(Definitions::picks).map(AggregateCall::argument));
             case Relation.Window window -> WindowCall.arguments(window.calls()).stream();
             case Relation.SetOperation set
             when set.operator() != SetOperator.UNION || !set.all() -> Expressions.identity(set.types()).stream();
@@ -99,10 +136,10 @@ public final class Definitions {
     }
 
     /** A percentile or a mode may be either of 0 and -0. The order of the input need not show that, as another window may have sorted it. */
-    private static Relation equalButUnlike(Relation.Window window, Expression value) {
-        List<Expression> equal = Lists.concatenate(window.partition(), List.of(value));
+    private static Relation equalButUnlike(Relation rows, List<Expression> group, Expression value) {
+        List<Expression> equal = Lists.concatenate(group, List.of(value));
         var looks = new Relation.Aggregate(
-                window.input(), Lists.concatenate(equal, List.of(Expressions.appearance(value))), List.of());
+                rows, Lists.concatenate(equal, List.of(Expressions.appearance(value))), List.of());
         return repeated(looks, Expressions.identity(looks.types()).subList(0, equal.size()));
     }
 

@@ -45,13 +45,16 @@ final class RowComparison {
         hash = Calls.of(Function.HASH, Lists.concatenate(columns, List.of(Expression.ONE)));
     }
 
-    /** The sample is drawn by the columns that let {@code first} read the least. */
+    /** The sample is drawn by the columns that let {@code first} read the least. If it has no row, all are compared. */
     RowCounts run(Request request, List<String> names) {
         Optional<Expression> sample = Sampling.predicate(first, request.share(), request.seed());
         List<Expression> conditions = new ArrayList<>(sample.stream().toList());
         var balance = new long[BUCKETS];
         long compared = digest(Relations.filter(first, conditions), balance, -1);
-        digest(Relations.filter(second, conditions), balance, 1);
+        long comparedWith = digest(Relations.filter(second, conditions), balance, 1);
+        if (sample.isPresent() && compared + comparedWith == 0) {
+            return run(new Request(request.name(), 1, request.seed(), request.examples()), names);
+        }
         List<Expression> unequal = IntStream.range(0, BUCKETS)
                 .filter(bucket -> balance[bucket] != 0)
                 .mapToObj(RowComparison::number)

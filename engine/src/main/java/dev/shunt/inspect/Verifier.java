@@ -47,12 +47,19 @@ public record Verifier(QueryRunner runner, Snapshot snapshot) {
         if (!rows.differs()) {
             return finding(view, Verdict.SAME, rows, "");
         }
-        return Definitions.ties(view.query()).anyMatch(this::hasRows)
+        if (Definitions.ties(view.query()).anyMatch(this::hasRows)) {
+            return finding(
+                    view,
+                    Verdict.UNDECIDED,
+                    rows,
+                    "its ORDER BY has ties, so both answers may be right; end the order with a key");
+        }
+        return Definitions.choicesAmongEqualValues(view.query()).anyMatch(this::hasRows)
                 ? finding(
                         view,
                         Verdict.UNDECIDED,
                         rows,
-                        "its ORDER BY has ties, so both answers may be right; end the order with a key")
+                        "it picks one of some equal values that look different, such as 1.0 and 1.00, so both answers may be right")
                 : finding(view, Verdict.DIFFERENT, rows, "");
     }
 

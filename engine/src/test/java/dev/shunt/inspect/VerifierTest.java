@@ -133,6 +133,34 @@ class VerifierTest {
                 .matches(finding -> finding.note().contains("ties"));
     }
 
+    @Test
+    void aSampleWithoutARowDoesNotPassForTheView() {
+        define("SELECT shop, sum(amount) FROM sales WHERE shop < 9 GROUP BY shop");
+        writeUnseen(List.of(sale(7, 10, 7)));
+
+        assertThat(verify(1e-6)).returns(Verdict.DIFFERENT, Finding::verdict);
+    }
+
+    @Test
+    void aViewThatShowsOneOfSomeEqualValuesIsNotCalledWrong() {
+        define(
+                """
+                SELECT shop, jsonb_build_object('least', min(span), 'most', max(span)) AS ends
+                FROM (SELECT shop, CASE WHEN amount % 7 < 3 THEN INTERVAL '1 day' ELSE INTERVAL '24 hours' END AS span FROM sales) s
+                GROUP BY shop""");
+
+        assertThat(verify(1))
+                .returns(Verdict.UNDECIDED, Finding::verdict)
+                .matches(finding -> finding.note().contains("equal values"));
+    }
+
+    @Test
+    void butItIsIfNoneOfThoseLookDifferent() {
+        assertIsCaughtUntilRebuilt(
+                "SELECT shop, max(round(amount, amount % 7))::text AS top FROM sales GROUP BY shop",
+                () -> List.of(sale(7, 1_000_000, 8)));
+    }
+
     private void define(String query) {
         List<SourceFile> sources =
                 List.of(new SourceFile("graph.sql", TABLES + "CREATE MATERIALIZED VIEW v AS " + query));

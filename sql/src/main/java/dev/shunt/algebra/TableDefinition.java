@@ -1,6 +1,7 @@
 package dev.shunt.algebra;
 
 import dev.shunt.expression.Expression;
+import dev.shunt.value.Lists;
 import dev.shunt.value.Since;
 import dev.shunt.value.Type;
 import java.util.List;
@@ -39,6 +40,14 @@ public record TableDefinition(
 
     public boolean hasRowId() {
         return !columns.isEmpty() && columns.getLast().equals(ROW_ID);
+    }
+
+    /** The same with a row id, if it has none. Its key stays. */
+    public TableDefinition withRowId() {
+        return hasRowId()
+                ? this
+                : new TableDefinition(
+                        name, Lists.concatenate(columns, List.of(ROW_ID)), primaryKey, expiry, floorMillis);
     }
 
     /** How many of the columns were declared. */

@@ -27,6 +27,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.UnaryOperator;
 
 /**
  * Reads and checks a graph's files. An instance remembers the graph that it last read, and is safe from any thread. A
@@ -34,6 +35,7 @@ import java.util.Optional;
  */
 public final class GraphReader {
     private final Subqueries subqueries;
+    private final UnaryOperator<TableDefinition> asSeen;
     private Map<String, List<Definition>> parsedByText = Map.of();
     private Map<ViewContext, BoundView> boundViews = Map.of();
 
@@ -49,12 +51,22 @@ public final class GraphReader {
     }
 
     public GraphReader(Subqueries subqueries) {
+        this(subqueries, table -> table);
+    }
+
+    private GraphReader(Subqueries subqueries, UnaryOperator<TableDefinition> asSeen) {
         this.subqueries = subqueries;
+        this.asSeen = asSeen;
+    }
+
+    /** For the rows of unit tests. They may leave their keys out, and must not then pass for rows that an outer join lacks. */
+    public static GraphReader givingEveryTableARowId() {
+        return new GraphReader(Subqueries.GUARDED, TableDefinition::withRowId);
     }
 
     /** One that starts with all that this remembers, and whose reading leaves this as it is. */
     public synchronized GraphReader copy() {
-        var copy = new GraphReader(subqueries);
+        var copy = new GraphReader(subqueries, asSeen);
         copy.parsedByText = parsedByText;
         copy.boundViews = boundViews;
         return copy;
@@ -96,6 +108,7 @@ public final class GraphReader {
             switch (declaration.definition()) {
                 case Definition.Table table ->
                     errors.attempt(declaration, () -> new DefinitionBinder(schema, zone).table(table, meter))
+                            .map(asSeen)
                             .ifPresent(bound -> {
                                 tables.put(bound.name(), bound);
                                 schema.add(bound);

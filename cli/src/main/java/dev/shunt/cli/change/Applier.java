@@ -76,7 +76,7 @@ final class Applier {
             throws IOException {
         CompletableFuture<Optional<String>> head = GitCommit.of(input.folder());
         ShuntToml settings = ShuntToml.beside(input.folder());
-        Optional<Audit> audit = audits ? Optional.of(new Audit(input, flags.holds())) : Optional.empty();
+        Optional<Audit> audit = audits ? Optional.of(new Audit(input, flags.holds(), author.name())) : Optional.empty();
         MergeFlags.Scope scope = merge.scopeOf(input, settings, client);
         if (track && scope.tracker().isEmpty() && merge.narrows()) {
             throw new IllegalArgumentException(
@@ -233,7 +233,7 @@ final class Applier {
         tracker.ifPresent(base -> base.noteSourcesOf(change.input()));
         MigrationReport atRest = watching.follow(begun, client);
         Audit.Decision decision = change.audit()
-                .map(audit -> audit.decide(atRest, client, cluster))
+                .map(audit -> audit.decide(atRest, change.request(), client, cluster))
                 .orElseGet(() -> Audit.Decision.of(atRest));
         MigrationReport outcome = watching.report(decision.migration());
         tracker.ifPresent(base -> base.ended(outcome));

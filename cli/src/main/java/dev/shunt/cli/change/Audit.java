@@ -1,9 +1,9 @@
 package dev.shunt.cli.change;
 
 import dev.shunt.admin.MigrationApi;
+import dev.shunt.algebra.SourceFile;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.change.Phase;
-import dev.shunt.change.TableChange;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.cli.input.GraphInput;
@@ -14,9 +14,10 @@ import dev.shunt.graphtest.DataTest;
 import dev.shunt.graphtest.DataTestRunner;
 import dev.shunt.graphtest.Outcome;
 import dev.shunt.graphtest.Outcome.Verdict;
+import dev.shunt.sql.text.GraphText;
 import java.io.IOException;
 import java.util.List;
-import java.util.stream.Collectors;
+import java.util.function.UnaryOperator;
 
 /**
  * Decides by a graph's data tests whether a held version goes live. The cluster knows only of a hold, so a command that is cut short
@@ -32,36 +33,50 @@ final class Audit {
 
     private final DataTestRunner runner;
     private final boolean staysHeld;
+    private final String author;
 
     /** Reads the tests at once, so that a mistake in one costs no build. */
-    Audit(GraphInput input, boolean staysHeld) throws IOException {
+    Audit(GraphInput input, boolean staysHeld, String author) throws IOException {
         List<DataTest> tests = input.dataTests();
         if (tests.isEmpty()) {
             throw new IllegalArgumentException(
                     "--audit finds no data test: list them under data_tests in a YAML file of the graph.");
         }
-        runner = new DataTestRunner(tests, input.sources());
+        runner = new DataTestRunner(tests);
+        this.author = author;
         this.staysHeld = staysHeld;
     }
 
-    Decision decide(MigrationReport held, AdminClient client, ClusterOptions cluster) {
-        if (held.phase() != Phase.HELD) {
+    Decision decide(
+            MigrationReport held, MigrationApi.PlanRequest request, AdminClient client, ClusterOptions cluster) {
+        if (held.phase() == Phase.DONE && !held.tables().isEmpty()) {
+            cluster.say("No data test was run: migration %d was promoted before they could be.".formatted(held.id()));
+            return new Decision(held, Exit.UNDECIDED);
+        } else if (held.phase() != Phase.HELD) {
             return Decision.of(held);
         }
-        List<Outcome> outcomes = runner.run(
-                client, held.tables().stream().map(TableChange::name).collect(Collectors.toSet()), outcome -> {
-                    if (outcome.verdict() != Verdict.SKIPPED) {
-                        cluster.say(TestReport.of(outcome, Palette.ofTerminal()));
-                    }
-                });
+        UnaryOperator<List<SourceFile>> next = live -> request.edits()
+                .map(edits -> GraphText.edited(live, edits.definitions()))
+                .orElse(request.sources());
+        List<Outcome> outcomes =
+                runner.run(client, held, next, outcome -> cluster.say(TestReport.of(outcome, Palette.ofTerminal())));
         cluster.say("Data tests: " + TestReport.summary(outcomes) + ".");
+        boolean isOwn = cluster.isMe(held.author(), author);
+        if (!isOwn) {
+            cluster.say(
+                    "Migration %d is a hold by %s, and stays held. To end it, run shunt promote %1$d or shunt cancel %1$d."
+                            .formatted(held.id(), held.author()));
+        }
         if (Outcome.count(outcomes, Verdict.FAILED) > 0) {
-            return staysHeld ? new Decision(held, Exit.WRONG_ANSWER) : rollBack(held, client);
+            return staysHeld || !isOwn ? new Decision(held, Exit.WRONG_ANSWER) : rollBack(held, client);
         } else if (Outcome.count(outcomes, Verdict.ERROR) > 0) {
             cluster.say("What was built is kept. Run the same command again once every test can run.");
             return new Decision(held, Exit.UNDECIDED);
         }
-        return staysHeld ? Decision.of(held) : promote(held, client);
+        if (staysHeld) {
+            return Decision.of(held);
+        }
+        return isOwn ? promote(held, client) : new Decision(held, Exit.REFUSED);
     }
 
     /** Somebody may have promoted it meanwhile, and the exit code must still tell of the failed test. */

@@ -66,7 +66,11 @@ final class MergeFlags {
     }
 
     GraphInput read(Path graph, AdminClient client) throws IOException {
-        return GraphInput.read(graph, client::liveSources, folder -> baseOf(folder, client));
+        GraphInput input = GraphInput.read(graph, client::liveSources, folder -> baseOf(folder, client));
+        if (input.project().isPresent()) {
+            input.project().get().requireNoLaterEdit();
+        }
+        return input;
     }
 
     private Optional<GraphInput> baseOf(Path folder, AdminClient client) throws IOException {

@@ -59,7 +59,9 @@ public final class TestCommand implements Callable<Integer> {
         List<SourceFile> live =
                 from.isPresent() ? GraphInput.readEarlier(from.get(), List::of).sources() : List.of();
         GraphInput input = GraphInput.read(graph, () -> live, GraphInput.Bases.NONE);
-        List<UnitTest> tests = chosen(input.testFiles().unitTests());
+        List<UnitTest> tests = chosen(input.testFiles().unitTests()).stream()
+                .flatMap(test -> test.forVersions(input.versionsOf(test.model())).stream())
+                .toList();
         UnitTestRunner runner = runnerOf(input);
         PrintStream commentary = json ? System.err : System.out;
         var outcomes = new ArrayList<Outcome>();
@@ -77,7 +79,8 @@ public final class TestCommand implements Callable<Integer> {
         if (Outcome.count(outcomes, Verdict.FAILED) > 0) {
             return Exit.WRONG_ANSWER;
         }
-        return Outcome.count(outcomes, Verdict.ERROR) > 0 ? Exit.UNDECIDED : Exit.DONE;
+        boolean noneRan = Outcome.count(outcomes, Verdict.SKIPPED) == outcomes.size();
+        return noneRan || Outcome.count(outcomes, Verdict.ERROR) > 0 ? Exit.UNDECIDED : Exit.DONE;
     }
 
     /** To run nothing is an error, or a misplaced file would pass in CI for ever. */

@@ -36,8 +36,12 @@ public final class ClusterOptions {
 
     /** The history has a login's name, or on a cluster without logins, the name on this machine. */
     public boolean isMe(String author) {
-        return resolvedUrl().user().equals(author)
-                || System.getProperty("user.name").equals(author);
+        return isMe(author, System.getProperty("user.name"));
+    }
+
+    /** The same for a command that has {@code signed} with another name than that on this machine. */
+    public boolean isMe(String author, String signed) {
+        return resolvedUrl().user().equals(author) || signed.equals(author);
     }
 
     private ClusterUrl resolvedUrl() {

@@ -56,6 +56,11 @@ public record GraphInput(
         return project.map(dbt -> dbt.nameOf(reference)).orElse(reference.name());
     }
 
+    /** Empty unless it is a dbt model with versions. */
+    public List<String> versionsOf(Reference model) {
+        return project.map(dbt -> dbt.versionsOf(model)).orElse(List.of());
+    }
+
     /** Finds the definitions that a folder was edited from. */
     @FunctionalInterface
     public interface Bases {

@@ -7,10 +7,10 @@ import dev.shunt.change.Phase;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
 import dev.shunt.client.AdminClient;
+import dev.shunt.client.Inspections;
 import dev.shunt.inspect.Inspection;
 import dev.shunt.inspect.Inspection.Finding;
 import dev.shunt.inspect.Inspection.Verdict;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -47,7 +47,7 @@ public final class DiffCommand implements Callable<Integer> {
                 return refuseUnready(held);
             }
             List<Finding> findings =
-                    options.run(client, InspectionApi.DIFF, changedBy(held, subjects, client), this::show);
+                    options.run(client, InspectionApi.DIFF, Inspections.changedBy(held, subjects, client), this::show);
             if (!client.subjects().holds().contains(held)) {
                 return holdsThatHaveBegun(client).contains(held)
                         ? refuseUnready(held)
@@ -72,16 +72,6 @@ public final class DiffCommand implements Callable<Integer> {
     private int refuseUnready(long held) {
         return refuse("Migration " + held
                 + " is being built, is catching up or has been freed, and cannot be compared yet. See shunt status.");
-    }
-
-    /** The schema "held" has all that are held. They do not overlap, so each name is changed by at most one. */
-    private static List<String> changedBy(long held, Inspection.Subjects subjects, AdminClient client) {
-        var names = new ArrayList<>(subjects.changed());
-        client.status().migrations().stream()
-                .filter(other -> other.id() != held && subjects.holds().contains(other.id()))
-                .flatMap(other -> other.tables().stream())
-                .forEach(table -> names.remove(table.name()));
-        return names;
     }
 
     private void show(Finding finding) {

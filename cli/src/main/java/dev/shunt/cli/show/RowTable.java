@@ -20,7 +20,10 @@ public final class RowTable {
         lines.add(Stream.concat(Stream.of(""), columns.stream()).toList());
         for (Example row : rows) {
             String sign = Math.abs(row.surplus()) > 1 ? "%+d".formatted(row.surplus()) : row.surplus() < 0 ? "-" : "+";
-            lines.add(Stream.concat(Stream.of(sign), row.values().stream().map(value -> value.orElse("NULL")))
+            lines.add(Stream.concat(
+                            Stream.of(sign),
+                            row.values().stream()
+                                    .map(value -> value.map(RowTable::shown).orElse("NULL")))
                     .toList());
         }
         var format = new StringBuilder();
@@ -33,5 +36,10 @@ public final class RowTable {
         return lines.stream()
                 .map(line -> "\n" + format.toString().formatted(line.toArray()).stripTrailing())
                 .collect(Collectors.joining());
+    }
+
+    /** Spaces at its ends would not be seen, and two rows that differ would look the same. */
+    private static String shown(String value) {
+        return value.equals(value.strip()) ? value : '"' + value + '"';
     }
 }

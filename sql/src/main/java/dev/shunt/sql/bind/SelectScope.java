@@ -1,6 +1,7 @@
 package dev.shunt.sql.bind;
 
 import dev.shunt.algebra.Relation;
+import dev.shunt.algebra.TableDefinition;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expression.Column;
 import dev.shunt.expression.Expression.Parameter;
@@ -138,7 +139,7 @@ public final class SelectScope {
         return false;
     }
 
-    /** Only a key tells a missing row from one of NULLs. */
+    /** Only a row id or a key tells a missing row from one of NULLs. */
     private WholeRow rowOf(SelectScope owner, Range range, int offset) {
         if (range.optional() && range.key().isEmpty()) {
             throw SourceError.unsupported(offset, "a whole row of a view or a subquery that an outer join may lack");
@@ -150,9 +151,13 @@ public final class SelectScope {
                                 range.rowNames(),
                                 range.columns().stream().map(Entry::value).toList())),
                         offset),
-                range.optional()
-                        ? Aggregator.isPresent(borrow(owner, range.key().getFirst(), offset))
-                        : Expression.TRUE);
+                range.optional() ? Aggregator.isPresent(borrow(owner, neverNull(range), offset)) : Expression.TRUE);
+    }
+
+    private static Expression neverNull(Range table) {
+        return TableDefinition.isRowId(table.rowNames().getLast())
+                ? table.columns().getLast().value()
+                : table.key().getFirst();
     }
 
     /** Equal values share a column, which is how GROUP BY and ORDER BY recognise them. */
