@@ -26,6 +26,16 @@ Three nodes of two cores, with 4 GB of replicas each, on disks of 3,000 reads an
 | A reboot, at 15,000 writes a second | 11.7 to 13.3 | 2.3 |
 | A failover onto cold followers, at 12,000 | 13.7 and 14.7 | 5.6 |
 
+With the rebooted node's memory capped, on a machine that was losing nearly half its time to others:
+
+| Cache for 1,290 MB of shards; reads a second | What happened | Worst lag, s |
+|---|---|--:|
+| 600 MB; 300 | It took one shard, and lost it after 3.8 s | 8.9 |
+| 600 MB; 100,000 | The same. Whether the disk or the crowded cores made that epoch slow was not traced | 7.4 |
+| 1,100 MB; 3,000 | All was found in memory, so it had no trial of its disk. The JVM then grew, and pushed the files out | 20 |
+
+So it was wrong to trust what is cached before the node leads. Shards that take over two thirds of the room now count as on disk. That run has not been repeated.
+
 **Cost.** A return takes as long as the reading. A failed trial costs one stall of 3 s and a replay. Leaders are less even after a failover, until their best placed nodes have read. None of this has run on forty machines.
 
 **What is left.** A stop, a slow node and a failover do not wait for the reading, so a shard of 1.2 GB on such a disk still costs 10 s. Below feature level 7, only step 4 is taken.

@@ -68,6 +68,7 @@ An independent test (model-run) listed it: the change above is still rolled back
 **Cause.** Without limits, a change that was thought to take under 15 s got only a glance, and no store of over 250,000 rows had its keys counted.
 
 **Fix.** If the bound on disk is over a tenth of what is free, the keys of joins that samples cannot bound are counted first, as under `--window`. A change that outgrows ten times its bound is still rolled back.
+One rare key has been seen to take ten times the bound, so the gap is real. The count has not been seen to refuse a change on real processes.
 
 **Test.** `LargeKeysTest.withoutLimitsALargeTablesKeysAreCountedOnlyIfTheDiskIsNear`.
 

@@ -26,6 +26,12 @@ final class CacheWarmer {
     private static final Pattern AVAILABLE = Pattern.compile("MemAvailable:\\s*(\\d+) kB");
     private static final int PIECE_BYTES = 256 << 10;
 
+    /** A leader that must fetch no more of its pages from the disk keeps the pace. */
+    private static final double NEGLIGIBLE_SHARE = 0.02;
+
+    /** Once the node leads, the JVM's buffers and the files that it writes take the rest. */
+    private static final double SHARE_THAT_STAYS = 2.0 / 3;
+
     private interface Missing {
         void accept(FileChannel file, long offset, int length) throws IOException;
     }
@@ -34,6 +40,11 @@ final class CacheWarmer {
 
     CacheWarmer(BooleanSupplier isCalledOff) {
         this.isCalledOff = isCalledOff;
+    }
+
+    /** Whether files that have been read are all but wholly in memory, and there is room to keep them and those that share it. */
+    static boolean willStay(long bytes, long missingBytes, long sharingBytes, long roomBytes) {
+        return missingBytes <= NEGLIGIBLE_SHARE * bytes && sharingBytes <= SHARE_THAT_STAYS * roomBytes;
     }
 
     /** What the cache can hold, with what it holds now. A container's limit counts, less the heap. */
@@ -51,7 +62,7 @@ final class CacheWarmer {
     }
 
     /**
-     * Small files get their room first, as every lookup passes through the newest runs. Returns how many bytes had to be read.
+     * Small files get their room first, as every lookup passes through the newest runs. Returns the bytes that it had to ask for.
      *
      * @param sizes all the files that share the room, of which the others are in use already
      */

@@ -51,9 +51,6 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private static final Pattern SHARD_FOLDER = Pattern.compile("shard-(\\d{1,9})");
     private static final double UNSAVED_SHARE = 0.6;
 
-    /** A leader that must fetch no more of its pages from the disk keeps the pace. */
-    private static final double NEGLIGIBLE_SHARE = 0.02;
-
     private final Path folder;
     /** Its tasks mostly wait. There is at most one for each replica, transfer and chunk in flight. */
     private final ExecutorService executor = Executors.newCachedThreadPool(Urgency.BULK.daemons("replica-"));
@@ -159,18 +156,22 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
 
     private boolean readAhead(CacheWarmer warmer, Set<ShardId> shards, Set<ShardId> sharing) {
         long began = System.nanoTime();
-        long read = warmer.read(sizesOf(shards).keySet(), sizesOf(sharing), CacheWarmer.roomInMemory());
+        long room = CacheWarmer.roomInMemory();
+        long read = warmer.read(sizesOf(shards).keySet(), sizesOf(sharing), room);
         long missing = warmer.bytesNotInMemory(sizesOf(shards).keySet());
         if (read + missing > 0) {
             LOG.info(
                     "read {} MB of {} into memory in {} ms, and {} MB are only on disk",
-                    read >> 20,
+                    (bytesOf(shards) - missing) >> 20,
                     shards,
                     Duration.ofNanos(System.nanoTime() - began).toMillis(),
                     missing >> 20);
         }
-        return missing
-                <= NEGLIGIBLE_SHARE * shards.stream().mapToLong(this::bytesOf).sum();
+        return CacheWarmer.willStay(bytesOf(shards), missing, bytesOf(sharing), room);
+    }
+
+    private long bytesOf(Set<ShardId> shards) {
+        return shards.stream().mapToLong(this::bytesOf).sum();
     }
 
     private Map<Path, Long> sizesOf(Set<ShardId> shards) {

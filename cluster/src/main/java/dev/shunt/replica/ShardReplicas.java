@@ -83,7 +83,7 @@ public interface ShardReplicas {
     long bytesOf(ShardId shard);
 
     /**
-     * Reads as much of these replicas as fits into memory, and says whether they are then all but wholly there. Cancel it to end it.
+     * Reads as much of these replicas as fits into memory, and says whether they are then there to stay. Cancel it to end it.
      *
      * @param sharing all the shards that need the memory, with these
      */

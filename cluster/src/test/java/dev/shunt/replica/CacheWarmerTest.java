@@ -52,6 +52,13 @@ class CacheWarmerTest {
     }
 
     @Test
+    void filesThatOnlyJustFitAreNotCountedOn() {
+        assertThat(CacheWarmer.willStay(900, 0, 900, 1_380)).isTrue();
+        assertThat(CacheWarmer.willStay(900, 100, 900, 1_380)).isFalse();
+        assertThat(CacheWarmer.willStay(1_290, 0, 1_290, 1_380)).isFalse();
+    }
+
+    @Test
     void itEndsWhenItIsCalledOff() throws IOException {
         Path file = uncached("file", MIB);
 
