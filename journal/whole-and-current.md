@@ -29,7 +29,7 @@ heartbeat's cost for each. We did not try it.
 - **A backup does not refuse a partial table.** One origin that is down in its first copy would otherwise leave all clients' tables without a backup. It names the table, and the restored source goes on warning.
 - **A write's own table is not judged.** The rows that keep a source from its first copy must remain deletable. Any other write of a followed table is refused anyway.
 - **A rejected change does not make its table stale.** A topic of events never sends that key again, so one bad record would fail every later audit and `INSERT ... SELECT` for good, for users who chose `rejects` in order to go on. This stays open.
-- **A split is judged when it begins.** If it is held, and the source stops later, it is promoted with the rows as of the stop.
+- **A split that is not held swaps though its source has just fallen behind.** One whose source has stopped is rolled back, and a hold stays held in both cases.
 - **A sink's marks go on** behind a stopped source. They are points of the cluster, and its view may read other tables too. `status` shows the source.
 
 None of this was timed. A cluster without sources or stopped views does no further work for a read than two empty lists.

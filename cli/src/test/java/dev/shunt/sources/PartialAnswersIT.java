@@ -85,6 +85,19 @@ class PartialAnswersIT {
     }
 
     @Test
+    void aHeldSplitStaysHeldOnceItsSourceHasStopped() throws Exception {
+        follow(State.STREAMING);
+        assertThat(apply(GRAPH + SPLIT, "--hold").exit()).isZero();
+        origin.execute(UNREADABLE_USER);
+        rig.await("shop", State.STOPPED, "");
+
+        LocalCluster.Result promoted = shunt("promote");
+
+        assertThat(promoted.err()).contains("stays held", "ages is filled from users");
+        assertThat(promoted.exit()).isEqualTo(3);
+    }
+
+    @Test
     void aWriteWaitsOutAReconnectAndARestartAndThenHasTheOriginsRows() throws Exception {
         follow(State.STREAMING);
         // It retries after a second, which one look could miss.

@@ -124,6 +124,23 @@ class RollingUpgradeIT {
     }
 
     @Test
+    void suchProseIsNotPlantedInAClusterThatMayGoBackToTheReleaseThatCannotReadIt() {
+        try (var cluster = LocalCluster.start(ReleasedBuild.V0_6.launcher(), folder, 1)) {
+            applyWith(ReleasedBuild.V0_6, cluster, SALES);
+            assertThat(run(ReleasedBuild.V0_6, cluster, "upgrade", "--hold").exit())
+                    .isZero();
+            restart(cluster, 0, THIS_RELEASE);
+            Path prose =
+                    cluster.graph(SALES + "CREATE TABLE u /* split from the old system */ (a INT PRIMARY KEY, b INT);");
+
+            var refused = cluster.shunt("apply", prose.toString(), "--yes");
+
+            assertThat(refused.err()).contains("0.6 may not read");
+            assertThat(refused.exit()).isEqualTo(3);
+        }
+    }
+
+    @Test
     void earlierReleasesRefuseABackupOfThisOnesFiles() {
         String backup = folder.resolve("backup").toString();
         try (var cluster = LocalCluster.start(folder, 1)) {

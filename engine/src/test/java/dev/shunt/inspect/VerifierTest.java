@@ -143,8 +143,7 @@ class VerifierTest {
 
     @Test
     void aViewThatShowsOneOfSomeEqualValuesIsNotCalledWrong() {
-        define(
-                """
+        define("""
                 SELECT shop, jsonb_build_object('least', min(span), 'most', max(span)) AS ends
                 FROM (SELECT shop, CASE WHEN amount % 7 < 3 THEN INTERVAL '1 day' ELSE INTERVAL '24 hours' END AS span FROM sales) s
                 GROUP BY shop""");

@@ -79,7 +79,9 @@ public record DeclarationPlanning(LeaderTerm term) {
                         .obstacleToExpiry(
                                 live().with(ready.declarationEdits()).sources(),
                                 journal.live().catalog(),
-                                ready.rebase().tablesOver(journal.live().catalog())));
+                                ready.rebase().tablesOver(journal.live().catalog())))
+                .or(() -> SourceCopies.obstacleToSwapping(
+                        ready.migration(), journal.live().catalog(), term.sources()));
     }
 
     Map<String, SinkSpec> sinksLeftAloneBy(List<DeclarationEdit> edits) {

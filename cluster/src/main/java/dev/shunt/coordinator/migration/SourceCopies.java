@@ -8,6 +8,7 @@ import dev.shunt.change.Blocker;
 import dev.shunt.coordinator.term.AwaitedCopies.Copy;
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.ledger.Migration;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
@@ -19,6 +20,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /**
  * Keeps a view from going live over a table that its source has not copied. Such a migration waits in the queue, and a
@@ -124,6 +126,23 @@ record SourceCopies(
                         .toList(),
                 blockers,
                 Optional.empty());
+    }
+
+    /**
+     * Why a split or a merge must not swap now, in words that complete "as ...". Its source may have stopped since it was admitted. A hold
+     * loses nothing by staying, so for that a source that is merely behind is reason enough.
+     */
+    static Optional<String> obstacleToSwapping(Migration ready, Catalog live, SourceHost sources) {
+        return fillingOtherTables(ready.plan(), new Declarations(sources.declared(), Map.of()), live).stream()
+                .flatMap(copy -> (switch (copy.state(sources, live)) {
+                            case FirstCopy.Done _ -> Stream.<String>empty();
+                            case FirstCopy.Stopped(String why) -> Stream.of(why);
+                            case FirstCopy.Running _, FirstCopy.Unreachable _ ->
+                                Stream.of("it is behind for now").filter(_ -> ready.hold());
+                        })
+                        .map(why -> "%s is filled from %s, which may lack rows of source %s: %s"
+                                .formatted(copy.fills().orElseThrow(), copy.table(), copy.source(), why)))
+                .findFirst();
     }
 
     /** The followed tables from whose rows the plan fills a table other than their own successor. */
