@@ -187,6 +187,29 @@ class EditedTopicIT {
     }
 
     @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void soItIsIfACompactedTopicMayLackSomeRows(boolean hasOtherKeys) throws Exception {
+        String table = "CREATE TABLE t (id %s PRIMARY KEY, n %s);";
+        send(hasOtherKeys ? "truck" : "1", "{'id': 1, 'n': 1}");
+        send(hasOtherKeys ? "truck" : "2", "{'id': 2, 'n': 2}");
+        follow(table.formatted("INT", "INT"));
+        rig.awaitRows("SELECT id FROM t ORDER BY id", "1", "2");
+        if (!hasOtherKeys) {
+            broker.deleteRecordsBefore(topic, 1);
+        }
+        broker.configure(topic, Map.of("cleanup.policy", "compact"));
+
+        for (String unproven : new String[] {table.formatted("TEXT", "INT"), table.formatted("INT", "TEXT")}) {
+            assertThat(rig.tryToApply(SourceRig.REJECTS + unproven, false))
+                    .hasValueSatisfying(why -> assertThat(why).contains("no longer has its oldest records"));
+        }
+        assertThat(rig.tryToApply(SourceRig.REJECTS + table.formatted("TEXT", "INT"), true))
+                .isEmpty();
+        rig.await("feed", State.STOPPED, "which deletes those rows");
+        rig.awaitRows("SELECT id FROM t ORDER BY id", "1", "2");
+    }
+
+    @ParameterizedTest
     @ValueSource(strings = {"NUMERIC(9, 2), note TEXT", "NUMERIC(12, 3)"})
     void readingItAgainDoesNotPassOverATombstoneThatCompactionTookUnread(String edited) throws Exception {
         String table = "CREATE TABLE t (id INT PRIMARY KEY, price %s);";

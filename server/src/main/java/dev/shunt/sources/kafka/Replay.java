@@ -232,7 +232,7 @@ final class Replay implements AutoCloseable {
                     "",
                     new Unreadable(
                             ("it is no longer in the topic, so the row may lack its %s, or have that rounded; have the row sent"
-                                            + " again, or undo that edit, or name a table of rejects, which then lists such rows")
+                                            + " again, or name a table of rejects, which then lists such rows")
                                     .formatted(String.join(", ", doubtful))));
         }
     }

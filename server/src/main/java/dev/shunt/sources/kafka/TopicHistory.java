@@ -36,12 +36,10 @@ public final class TopicHistory {
                     && admin.idOf(topic).equals(read.id());
             if (spec.followsOnlyTopics()) {
                 return Optional.of(
-                                ("topic %s no longer has its oldest records. Keep the table as it is, and cast or regroup"
+                                ("topic %s no longer has its oldest records, or is compacted by keys that may not be the rows'. Keep the table as it is, and cast or regroup"
                                                 + " its rows in a view. %sit is reset, which can bring back only what the topic still has")
                                         .formatted(topic, GO_AHEAD))
-                        .filter(_ -> !isSameTopic
-                                || record.hasLostRecordsOf(table)
-                                || !shortened(admin, topic).isEmpty());
+                        .filter(_ -> !isSameTopic || record.hasLostRecordsOf(table) || mayLackRows(admin, spec, read));
             }
             return Optional.of(
                             ("topic %s no longer has the connector's last snapshot. Have the connector take a new one,"
@@ -53,6 +51,17 @@ public final class TopicHistory {
                     "Kafka does not tell whether topic %s has all its records: %s. Apply this again once it answers"
                             .formatted(topic, trouble.getMessage()));
         }
+    }
+
+    /**
+     * Whether some row's last record may be gone. Compaction spares those only if the records' keys are the rows', and a topic that is only
+     * compacted now may have had a retention before.
+     */
+    static boolean mayLackRows(TopicAdmin admin, SourceSpec.Kafka spec, Offsets.Topic read) {
+        boolean mayHaveOtherKeys =
+                read.hasOtherKeys().orElse(false) || spec.envelope().equals(Optional.of(SourceSpec.Envelope.NONE));
+        return (mayHaveOtherKeys && admin.cleanupOf(read.name()).compacts())
+                || admin.partitionsOf(read.name()).stream().anyMatch(partition -> admin.beginningOf(partition) > 0);
     }
 
     /** The partitions from which retention may have taken a row's last record. */

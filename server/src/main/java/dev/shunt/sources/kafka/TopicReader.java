@@ -93,7 +93,9 @@ final class TopicReader {
                             + " drop that again, or run shunt reset-source to fill it from the records that are left")
                     .formatted(topic, String.join(", ", added)));
         }
-        if (!widened.isEmpty() && sink.hasUnprovenKey(target) && (isShortened || sink.hadLostRecords(target))) {
+        if (!widened.isEmpty()
+                && sink.hasUnprovenKey(target)
+                && (TopicHistory.mayLackRows(admin, spec, start) || sink.hadLostRecords(target))) {
             throw Halt.stopped(
                     ("topic %s no longer has its oldest records, so their rows cannot be given the new key of %s;"
                                     + " copy what you need to a table of your own, and run shunt reset-source, which deletes those rows")
