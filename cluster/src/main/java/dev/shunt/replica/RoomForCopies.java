@@ -40,7 +40,7 @@ final class RoomForCopies {
         if (!hasData.test(shard)) {
             return beyondTheReplicas(shard, bytes);
         }
-        return isThirdCopy(shard) ? disk.forAMerge(bytes) : disk.forASecondCopyAgain(bytes);
+        return isThirdCopy(shard) ? disk.forAThirdCopyAgain(bytes) : disk.forASecondCopyAgain(bytes);
     }
 
     /** A third copy that had no room must not come a checkpoint at a time instead. */

@@ -68,6 +68,11 @@ public final class DiskAccount {
                         promise(Purpose.MERGE, bytes, 3 * (bytes + promisedTo(Purpose.MERGE)), BYTES_LEFT_TO_THE_LOG));
     }
 
+    /** For a third copy that replaces older files. Nothing else frees those, so it may go down to the line at which writers stop. */
+    public Optional<Promise> forAThirdCopyAgain(long bytes) {
+        return forAMerge(bytes).or(() -> promise(Purpose.MERGE, bytes, LEAST_FREE_DISK_BYTES, LEAST_FREE_DISK_BYTES));
+    }
+
     /** Its room is gone for good, so it must leave enough for the largest merge too. */
     public Optional<Promise> forAThirdCopy(long bytes, long largestMergeBytes) {
         return promise(
