@@ -310,6 +310,23 @@ class TableChangesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "The revert's text still has the comment of the merge, which now counts as new",
+            withExceptions = Refusal.class)
+    void theDropOfATableThatWasOnceMergedIsReverted() {
+        String bios = "CREATE TABLE bios (id INT PRIMARY KEY, bio TEXT);";
+        GraphVersion both = after(
+                GraphVersion.EMPTY,
+                text(bios + "CREATE TABLE t /* merged with bios */ (id INT PRIMARY KEY, bio TEXT)"));
+        GraphVersion dropped = new Planner()
+                .plan(both, text(bios), new PlanOptions(false, false, true, Optional.empty()), 100)
+                .next();
+
+        assertThat(after(dropped, Reversal.sources(dropped, both)).catalog().tables())
+                .containsKeys("t", "bios");
+    }
+
+    @Test
     void aNewTableIsNotLeftEmptyBesideOneThatItIsMergedWith() {
         String bios = "CREATE TABLE bios (id INT PRIMARY KEY, bio TEXT);";
         List<SourceFile> both = text(bios + "CREATE TABLE t /* merged with bios */ (id INT PRIMARY KEY, bio TEXT)");

@@ -8,6 +8,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.IntPredicate;
 import org.apache.avro.Schema;
 import org.apache.avro.SchemaCompatibility;
 
@@ -45,9 +46,9 @@ record SchemaChanges(String topic, Target target) {
         }
     }
 
-    void requireNoneHasLeft(Schema older, Schema newer) {
+    void requireNoneHasLeft(Schema older, Schema newer, IntPredicate isBack) {
         for (int column : lacking(newer)) {
-            if (fieldFor(column, older).isPresent()) {
+            if (fieldFor(column, older).isPresent() && !isBack.test(column)) {
                 throw target.matcher().lacks(column, "a newer schema of topic " + topic);
             }
         }

@@ -102,11 +102,18 @@ public final class TopicSchemas {
             for (Schema after : recordsIn(newer)) {
                 changes.requireSameSpelling(before, after);
                 if (areOfOneKind(before, after) || (isOneRecord(older) && isOneRecord(newer) && hasOneKind())) {
-                    changes.requireNoneHasLeft(before, after);
+                    changes.requireNoneHasLeft(before, after, column -> isInTheLatest(column, after));
                     changes.requireNoneWasRenamed(before, after);
                 }
             }
         }
+    }
+
+    private boolean isInTheLatest(int column, Schema kind) {
+        return latest.get().stream()
+                .flatMap(schema -> recordsIn(schema).stream())
+                .filter(record -> hasOneKind() || areOfOneKind(kind, record))
+                .anyMatch(record -> changes.fieldFor(column, record).isPresent());
     }
 
     /** Its own records may all be yet to come, and those before them may have been read by a release that noted no schemas. */

@@ -25,6 +25,7 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The table is {@code (id INT PRIMARY KEY, v TYPE)}. */
 class AvroRecordsTest {
@@ -184,6 +185,25 @@ class AvroRecordsTest {
 
         registry.serve("/subjects/t-value/versions/latest", record(ID));
         assertThatThrownBy(() -> decode(decoder("none", "int"), null, without))
+                .hasMessageContaining("the latest schema of topic t has no v");
+    }
+
+    @Test
+    void aFieldThatTheLatestSchemaHasAgainHasNotGone() {
+        RecordDecoder decoder = decoder("none", "int");
+        registry.serve("/subjects/t-value/versions/latest", record(ID + ",{'name':'v','type':'int','default':0}"));
+        assertThat(rowOf(decoder, null, withV("'int'", "5"))).containsExactly("1", "5");
+        assertThat(((Effect.Upsert) decode(decoder, null, registry.write(record(ID), "{'id':1}"))).row())
+                .containsExactly(1L, null);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Where no earlier schema was noted, only a record of the latest one is held to it",
+            withExceptions = AssertionError.class)
+    void oneThatNeitherARecordNorTheLatestSchemaHasIsGone() {
+        registry.serve("/subjects/t-value/versions/latest", record(ID + ",{'name':'other','type':'int','default':0}"));
+        assertThatThrownBy(() -> decode(decoder("none", "int"), null, registry.write(record(ID), "{'id':1}")))
                 .hasMessageContaining("the latest schema of topic t has no v");
     }
 
