@@ -43,6 +43,9 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [State becomes visible more often than it becomes durable](write-amplification.md)
 
 ## The cluster
+- [A node leads only when it is ready](leading-when-ready.md)
+- [One account of a node's disk](one-account-of-the-disk.md)
+- [One deadline for a write](one-deadline.md)
 - [Aborting an epoch](aborting-an-epoch.md)
 - [Live stores that are behind](behind.md)
 - [A migration catches up after a heavy write](catching-up-after-a-heavy-write.md)
@@ -161,6 +164,9 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A key for UNION ALL](union-keys.md)
 
 ## Writes and sources
+- [After an edit, a source's table is unsafe until proven](edits-of-a-followed-table.md)
+- [Telling a field that has gone from one that is yet to come](avro-schemas.md)
+- [Expiry's rules are checked in the cluster, and its frontiers move in the swap](expiry-rules.md)
 - [A request acts only under a lease](leases-on-requests.md)
 - [Sources and sinks are a part of the migration](declarations-in-migrations.md)
 - [A Debezium source looks at its origin](looking-at-the-origin.md)
@@ -213,6 +219,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [What Jazzer found, and what it missed](fuzzing-with-jazzer.md)
 
 ## SQL and reads
+- [What is whole and current](whole-and-current.md)
 - [Giving PostgreSQL's answers, digit for digit](expressions-match-postgres.md)
 - [One descriptor for each type and function, and the zone inside the call](descriptors.md)
 - [Ordered windows keep their results, in pages](ordered-windows.md)
@@ -233,7 +240,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A subquery carries its failure to the row that uses it](carried-failures.md)
 
 ## Bugs
-[bugs/README.md](bugs/README.md) has those of `b213ac10` and since, open and fixed. These are the earlier ones.
+[bugs/README.md](bugs/README.md) has those of 0.6 and since, and [another list](bugs/0.4-to-0.6.md) those from 0.4 on. These are the earlier ones.
 How each showed, its cause, its fix, its test and what the fix cost. The letters and numbers are those of the findings at `40f579d`.
 
 - [A batch of long records was read before anything counted it (sibling of D10)](bugs/long-records-in-a-batch.md)
