@@ -1326,3 +1326,16 @@ It also took that range from the old generation's last status, which no longer s
 
 **No promise covers this:** in `borrowers`, a migration whose backfills ended after 11 s took 48 s. After a cut link, its views were compared on real keys for 37 s, and `joined_a_sum` went live undecided, as [the manual](../docs/changes.md#checks-on-real-keys) allows.
 The scenario's five other changes needed no such comparison. Why this one had no result from its sample is not traced.
+
+## 2027-01-10: all of it at 1e80183c
+Seed 70110, seven at a time, with nothing else on the machine. The scenarios themselves took the load to 148 on 32 cores. `rolling_upgrade` began on 0.6.
+**51 of 55 held, two broke P6, and two missed a fault's moment.** No answer was wrong and no write was lost. The worst lag was 7.7 s. None was run again, and the judge was not changed.
+
+| Scenario | Finding | Cause |
+|---|---|---|
+| `crashes` | **P6,** in 4 of 46 checks: the backfill of `lagged_a` had shown as finished in a checkpoint, and was done again. History counts 872,374 rows as redone | Not traced. The log has its check reading rows again after each of three changes of coordinator, twice after it had been filled |
+| `team` | **P6,** in 1 of 16: the same for `running_a`, with 180,022 rows | Not traced. The log has half of those rows as its check's, which fits the two passes of the last entry |
+| `replaced` | A disk was replaced after the load had ended | All that was judged held |
+| `borrowers` | One fault found no loan | All that was judged held |
+
+Both count as the known issue of a failover that costs more than a step. The check does not yet have the views that 0.6 added, a cold node, or probes for the bugs of 0.6.

@@ -61,7 +61,11 @@ No independent test has tried the fixes of V1, V3, W1 to W3 or Y1, though its fi
 At `8800c3a5` all 71 runs of the probes of the kinds lost, wrong and crash pass, with O2 to O5, N10 to N12, U6, D1, C15 and C16 among them, and so do their controls. `./shunt demo` ends well.
 The probes of S1, L1, L2, L8, Z1 to Z3, D3, T13, X7 and X8 passed once each, on their fixes' own builds. The controls of Z1, Z2 and L8 were not run.
 
-**Not run:** the 300 new seeds of the sources' random series (22 were), `soak-sources`, the 1,000 seeds of random edits, the count of rows read against 0.5, any benchmark, and anything on forty machines.
+[The promise check](../promise-audit.md#2027-01-10-all-of-it-at-1e80183c) held in 51 of 55 scenarios: two broke P6, and two missed a fault's moment.
+The referee was stopped for it after 6 changes of `larkspur` with faults, so it gave no verdict.
+`PromisesIT` once broke the 10 s, at `fc9083ff`, on a machine that had over half its time stolen. It passed at `8800c3a5`.
+
+**Not run:** the referee on `parcels`, the 300 new seeds of the sources' random series (22 were), `soak-sources`, the 1,000 seeds of random edits, the count of rows read against 0.5, any benchmark, and anything on forty machines.
 So what these fixes cost in speed is unmeasured.
 
 **Not seen to fail without their fixes** were the tests of the checks' row above, and of D2, N10, K9, T10, T13, V1, V3, V4 and Y1. K12's was expected to fail before. The others were.
