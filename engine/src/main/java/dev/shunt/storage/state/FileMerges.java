@@ -8,6 +8,7 @@ import dev.shunt.trace.files.FileRun;
 import dev.shunt.work.MergePacing;
 import dev.shunt.work.WorkMonitor;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -16,7 +17,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Consumer;
-import java.util.function.ToIntFunction;
+import java.util.function.Predicate;
 
 /**
  * Keeps a shard's runs and files few. It has at most one job of small merges and one of large ones, so that the runs of the last
@@ -33,6 +34,9 @@ final class FileMerges {
     private final Lane large;
     private final List<Lane> lanes;
     private final Set<Run> busy = new HashSet<>();
+
+    /** The runs that wait for the large lane. */
+    private final Map<Space, Set<Run>> awaited = new HashMap<>();
 
     private static final class Lane {
         final Executor executor;
@@ -110,27 +114,58 @@ final class FileMerges {
     }
 
     private List<Merge> choose(Lane lane, Map<Space, SpaceContents> spaces) {
-        long mostRunBytes = Math.min(lane.mostRunBytes, lane == small ? resources.smallBytes() / 4 : Long.MAX_VALUE);
-        ToIntFunction<Run> holders = run -> isInFiles(run) && run.bytes() <= mostRunBytes && !busy.contains(run)
-                ? usage.holders(run)
-                : MergePolicy.LEFT_ALONE;
         var chosen = new ArrayList<Merge>();
         long room = 8 * resources.smallBytes();
-        Sizes sizes = resources.sizes();
         for (Iterator<Space> each = lane.candidates.iterator(); each.hasNext() && room > 0; ) {
             Space space = each.next();
             each.remove();
             SpaceContents contents = spaces.getOrDefault(space, SpaceContents.NONE);
-            for (Merge merge : MergePolicy.due(space, contents, holders, sizes.mergedRuns(), sizes.blockRows())) {
+            Set<Run> spared = lane == small ? findAwaited(space, contents) : Set.of();
+            for (Merge merge : due(space, contents, run -> fits(lane, run) && !spared.contains(run))) {
                 room -= take(lane, merge, chosen);
             }
         }
-        for (FileRun run : usage.toMove(resources.smallBytes())) {
-            if (room > 0 && run.bytes() <= mostRunBytes) {
+        var spared = new HashSet<>(busy);
+        awaited.values().forEach(spared::addAll);
+        for (FileRun run : usage.toMove(resources.smallBytes(), spared)) {
+            if (room > 0 && fits(lane, run) && !spared.contains(run)) {
                 room -= take(lane, Merge.move(run), chosen);
             }
         }
         return chosen;
+    }
+
+    private List<Merge> due(Space space, SpaceContents contents, Predicate<Run> mayBeMerged) {
+        Sizes sizes = resources.sizes();
+        return MergePolicy.due(
+                space,
+                contents,
+                run -> isInFiles(run) && !busy.contains(run) && mayBeMerged.test(run)
+                        ? usage.holders(run)
+                        : MergePolicy.LEFT_ALONE,
+                sizes.mergedRuns(),
+                sizes.blockRows());
+    }
+
+    /**
+     * Notes the runs that a large merge is due to take. A backfill leaves small ones among them, and merging or moving those meanwhile
+     * would write and send their rows a third time. The small runs at its end are not among them, as checkpoints keep adding to those.
+     */
+    private Set<Run> findAwaited(Space space, SpaceContents contents) {
+        var runs = new HashSet<Run>();
+        for (Merge merge : due(space, contents, run -> fits(large, run))) {
+            merge.runs().reversed().stream().dropWhile(this::isSmall).forEach(runs::add);
+        }
+        awaited.compute(space, (_, _) -> runs.isEmpty() ? null : runs);
+        return runs;
+    }
+
+    private boolean fits(Lane lane, Run run) {
+        return run.bytes() <= lane.mostRunBytes && (lane == large || isSmall(run));
+    }
+
+    private boolean isSmall(Run run) {
+        return run.bytes() <= resources.smallBytes() / 4;
     }
 
     private static boolean isInFiles(Run run) {
@@ -140,7 +175,7 @@ final class FileMerges {
 
     /** Returns how many bytes that adds to the job. */
     private long take(Lane lane, Merge merge, List<Merge> chosen) {
-        boolean isSmall = merge.runs().stream().allMatch(run -> run.bytes() <= resources.smallBytes() / 4);
+        boolean isSmall = merge.runs().stream().allMatch(this::isSmall);
         if (isSmall != (lane == small) || merge.runs().stream().anyMatch(busy::contains)) {
             return 0;
         }

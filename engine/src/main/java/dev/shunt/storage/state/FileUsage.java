@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** Which runs in files a shard's spaces hold, and so how much of each file is alive. It pins those files. For one thread at a time. */
 final class FileUsage {
@@ -116,8 +117,10 @@ final class FileUsage {
     /**
      * The runs that should leave their files, so that those can be deleted. Files that are mostly dead go for as long as over a fifth
      * of all bytes are dead, and the emptier half of the small ones when those are many.
+     *
+     * @param leaving runs that a merge will take out of their files anyway
      */
-    List<FileRun> toMove(long smallBytes) {
+    List<FileRun> toMove(long smallBytes, Set<Run> leaving) {
         long excess = -smallBytes / 64;
         var movable = new ArrayList<Use>();
         for (Use use : files.values()) {
@@ -134,7 +137,7 @@ final class FileUsage {
             if (excess > 0 && use.deadBytes() > use.liveBytes) {
                 excess -= use.deadBytes();
                 runs.addAll(use.holders.keySet());
-            } else if (use.liveBytes < smallBytes) {
+            } else if (use.liveBytes < smallBytes / 4 && !leaving.containsAll(use.holders.keySet())) {
                 small.add(use);
             }
         }

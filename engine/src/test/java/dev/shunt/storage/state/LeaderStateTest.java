@@ -20,10 +20,13 @@ import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayDeque;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -86,6 +89,41 @@ class LeaderStateTest {
         assertThat(own.traces(fork).get("rows").runs())
                 .hasSize(1)
                 .isEqualTo(own.traces(TABLE).get("rows").runs());
+    }
+
+    @Test
+    void theSmallRunsOfABackfillWaitForTheMergeOfItsLargeOnes() {
+        var sizes = new Sizes(64, 64, 256, 4);
+        var largeMerges = new ArrayDeque<Runnable>();
+        MemoryState own = new MemoryState()
+                .copy(new StateResources(sizes, Runnable::run, largeMerges::add, () -> Long.MAX_VALUE));
+        WorkContext backfill = WorkContext.ofNode(Long.MAX_VALUE, sizes);
+        RunStore files = own.backfillRuns();
+        var built = new ArrayList<Trace>();
+        for (int store = 0; store < 12; store++) {
+            Trace trace = EMPTY;
+            for (int run = 0; run < 12; run++) {
+                RunStore.Output output = files.create(EMPTY.shape(), backfill);
+                output.add(rows(1000 * run, 1000 * run + (run % 6 == 5 ? 900 : 300), 1));
+                trace = trace.attach(output.finish());
+            }
+            built.add(trace);
+            own.put(Space.of(new StoreId(store)), Map.of("rows", trace));
+        }
+        Supplier<List<Trace>> traces = () -> IntStream.range(0, built.size())
+                .mapToObj(store -> own.traces(Space.of(new StoreId(store))).get("rows"))
+                .toList();
+
+        for (int epoch = 0; epoch < 3; epoch++) {
+            own.seal().close();
+        }
+        assertThat(traces.get()).isEqualTo(built);
+
+        while (!largeMerges.isEmpty()) {
+            largeMerges.remove().run();
+            own.seal().close();
+        }
+        assertThat(traces.get()).allSatisfy(trace -> assertThat(trace.runs()).hasSize(1));
     }
 
     @Test
