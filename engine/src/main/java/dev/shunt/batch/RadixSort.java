@@ -14,7 +14,7 @@ final class RadixSort {
     private static final int MOST_MERGED_STRETCHES = 4;
 
     /** How often the keys must repeat on average for hashing to pay. */
-    private static final int LEAST_REPEATS = 8;
+    static final int LEAST_REPEATS = 8;
 
     private static final int MOST_WORDS_FOR_A_KEY = 2;
 

@@ -197,39 +197,21 @@ final class RowSorter {
     }
 
     private boolean tryPackLongs(Vector.Longs column, RowOrder.Key key) {
-        long[] values = column.values();
-        long inverted = key.descending() ? -1 : 0;
-        long least = Long.MAX_VALUE;
-        long greatest = Long.MIN_VALUE;
-        for (int row = 0; row < order.length; row++) {
-            long value = values[row] ^ inverted;
-            if ((value < least || value > greatest) && !column.isNull(row)) {
-                least = Math.min(least, value);
-                greatest = Math.max(greatest, value);
-            }
+        var field = new BitField(column, order.length, key.descending(), key.nullsFirst());
+        boolean fits = field.bits <= free || (free == MOST_PACKED_BITS && column.nulls() == null);
+        if (fits) {
+            append(field);
         }
-        long nullCodes = column.nulls() == null ? 0 : 1;
-        long lastCode = greatest - least + nullCodes;
-        int bits = Long.SIZE - Long.numberOfLeadingZeros(lastCode | (greatest - least) | 1);
-        if (bits <= free) {
-            append(column, inverted, (key.nullsFirst() ? nullCodes : 0) - least, key.nullsFirst() ? 0 : lastCode, bits);
-            return true;
-        }
-        boolean standsAlone = free == MOST_PACKED_BITS && column.nulls() == null;
-        if (standsAlone) {
-            append(column, inverted, 0, 0, MOST_PACKED_BITS);
-        }
-        return standsAlone;
+        return fits;
     }
 
-    private void append(Vector.Longs column, long inverted, long offset, long nullCode, int bits) {
-        long[] values = column.values();
+    private void append(BitField field) {
         long kept = free == MOST_PACKED_BITS ? 0 : -1;
+        long sign = field.bits == Long.SIZE ? Long.MIN_VALUE : 0;
+        int bits = Math.clamp(field.bits, 1, MOST_PACKED_BITS);
         for (int tie = 0; tie < ties.count(); tie++) {
             for (int place = ties.from(tie), until = ties.until(tie); place < until; place++) {
-                int row = order[place];
-                keys[place] = (keys[place] & kept) << bits
-                        | (column.isNull(row) ? nullCode : (values[row] ^ inverted) + offset);
+                keys[place] = (keys[place] & kept) << bits | (field.code(order[place]) ^ sign);
             }
         }
         free -= bits;
@@ -280,7 +262,7 @@ final class RowSorter {
         for (int row = 0; row < ranks.length; row++) {
             ranks[row] = rankOfCode[codes[row]];
         }
-        append(new Vector.Longs(LongForm.INTEGER, ranks, null), 0, 0, 0, bits);
+        append(new BitField(new Vector.Longs(LongForm.INTEGER, ranks, null), ranks.length, false, false));
         return true;
     }
 }

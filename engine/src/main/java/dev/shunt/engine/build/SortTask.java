@@ -1,6 +1,7 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.batch.BatchShape;
+import dev.shunt.batch.LargeSort;
 import dev.shunt.trace.RunStore;
 import dev.shunt.work.WorkContext;
 import java.util.List;
@@ -29,7 +30,7 @@ record SortTask(ShuffleMemory memory, RunningBackfill owner, ChunkPile pile) imp
             if (!memory.hasRoomForRuns()) {
                 run.spill();
             }
-            run.add(shape.consolidate(pile.take(shape)));
+            LargeSort.consolidate(shape, pile.take(shape), work.sizes(), run::add);
             owner.sorted(pile, run.finish());
         } finally {
             memory.endSort(pile);
