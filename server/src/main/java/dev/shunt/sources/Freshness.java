@@ -24,6 +24,8 @@ final class Freshness {
 
     private long runBeganAtMillis;
     private boolean hasCaughtUp;
+    /** A run that tries again at once will most likely stop at the same record, so the stop holds until one has caught up. */
+    private boolean hasStopped;
 
     /** When it was last level, or else got a fresh start: on a new coordinator, or by a command. */
     private long waitedSinceNanos;
@@ -38,6 +40,7 @@ final class Freshness {
         runBeganAtMillis = millis.getAsLong();
         hasCaughtUp = false;
         if (isFreshStart) {
+            hasStopped = false;
             waitedSinceNanos = nanos.getAsLong();
         }
     }
@@ -47,6 +50,7 @@ final class Freshness {
         // The clock may have been set back.
         runBeganAtMillis = Math.min(runBeganAtMillis, now);
         hasCaughtUp = activity.state() == State.STREAMING && activity.currentAtMillis() >= runBeganAtMillis;
+        hasStopped = activity.state() == State.STOPPED || (hasStopped && !hasCaughtUp);
         if (hasCaughtUp && !isLate(now - activity.currentAtMillis())) {
             waitedSinceNanos = nanos.getAsLong();
         }
@@ -67,6 +71,8 @@ final class Freshness {
                     yield Optional.of(new Lapse(outlook, "was reset"));
                 } else if (state == State.STARTING && record.hasUnprovenEdit()) {
                     yield Optional.of(new Lapse(outlook, "must read an edited table again"));
+                } else if (hasStopped && !isRedefined) {
+                    yield Optional.of(new Lapse(outlook, "has stopped, and is trying again"));
                 } else if (isLate(lagMillis)) {
                     yield Optional.of(new Lapse(outlook, "is behind its origin"));
                 } else if (state == State.STARTING && isLate(waited.toMillis())) {

@@ -71,6 +71,19 @@ class FreshnessTest {
         assertThat(outlookIn(State.STARTING)).contains(Outlook.PASSING);
     }
 
+    @Test
+    void aStopHoldsUntilALaterRunHasCaughtUp() {
+        currentAt = now;
+        assertThat(outlookIn(State.STREAMING)).isEmpty();
+        assertThat(outlookIn(State.STOPPED)).contains(Outlook.LASTING);
+        now += 100;
+        freshness.runBegins(false);
+        assertThat(outlookIn(State.STARTING)).contains(Outlook.PASSING);
+        assertThat(outlookIn(State.STREAMING)).contains(Outlook.PASSING);
+        currentAt = now;
+        assertThat(outlookIn(State.STREAMING)).isEmpty();
+    }
+
     private Optional<Outlook> outlookIn(State state) {
         freshness.note(new ReaderActivity(state, "", Optional.empty(), currentAt, List.of()));
         return freshness.lapse(record, false, state, now - currentAt).map(Freshness.Lapse::outlook);
