@@ -109,7 +109,7 @@ final class Coordinator {
         loads = new LoadKeeper(term, roster, pace);
         writes = new WriteIntake(term, roster, pace, generations, loads);
         locks = new DeleteLocks(term, roster, writes);
-        reads = new ReadPoints(term, generations, this::outdatedViews);
+        reads = new ReadPoints(term, generations, writes::acknowledged, this::outdatedViews);
         pending = new PendingWrites(term, roster, reads, writes.lockedKeys());
         turns = new RowTurns(term.loop()::now);
         var surveyor = new Surveyor(term, roster, pace.meter());

@@ -122,6 +122,11 @@ final class ClusterSnapshot implements Snapshot {
     }
 
     @Override
+    public Optional<Long> secondsLate() {
+        return frontier.secondsLate();
+    }
+
+    @Override
     public Set<String> outdatedViews() {
         return frontier.outdatedViews().orElse(Set.of());
     }

@@ -109,6 +109,7 @@ public interface ToCoordinator {
      * @param beforeLoad the epoch that ended just before that load, unless a failover or a swap has left it behind
      * @param unreadyHolds the names in the schema {@code held} that must not be read, as they lack the change of that migration
      * @param outdatedViews those that must not be read, as another release has planned them, perhaps with another meaning
+     * @param secondsLate the age of the oldest acknowledged write that it lacks, if that is overdue
      */
     record Frontier(
             Publication publication,
@@ -118,7 +119,8 @@ public interface ToCoordinator {
             @Since(5) Optional<Map<String, Long>> unreadyHolds,
             @Since(6) Optional<Set<String>> outdatedViews,
             @Since(6) Optional<List<UncopiedTable>> uncopiedTables,
-            @Since(7) Optional<List<StaleTable>> staleTables) {
+            @Since(7) Optional<List<StaleTable>> staleTables,
+            @Since(7) Optional<Long> secondsLate) {
         public Frontier(Publication publication, List<NodeId> leaders) {
             this(
                     publication,
@@ -128,7 +130,21 @@ public interface ToCoordinator {
                     Optional.empty(),
                     Optional.empty(),
                     Optional.empty(),
+                    Optional.empty(),
                     Optional.empty());
+        }
+
+        public Frontier lateBy(long seconds) {
+            return new Frontier(
+                    publication,
+                    leaders,
+                    interim,
+                    beforeLoad,
+                    unreadyHolds,
+                    outdatedViews,
+                    uncopiedTables,
+                    staleTables,
+                    Optional.of(seconds));
         }
 
         /** For {@link #beforeLoad}, which serves the same holds. */
@@ -141,7 +157,8 @@ public interface ToCoordinator {
                     unreadyHolds,
                     outdatedViews,
                     uncopiedTables,
-                    staleTables);
+                    staleTables,
+                    secondsLate);
         }
 
         /** For the checks of a migration, which read versions that no client does. */
@@ -154,7 +171,8 @@ public interface ToCoordinator {
                     unreadyHolds,
                     Optional.empty(),
                     uncopiedTables,
-                    staleTables);
+                    staleTables,
+                    secondsLate);
         }
 
         /** With the tables that were stale when it was asked for, and those that are now. */
@@ -171,7 +189,8 @@ public interface ToCoordinator {
                             uncopiedTables,
                             Optional.of(Stream.concat(then.stream(), now.stream())
                                     .distinct()
-                                    .toList()));
+                                    .toList()),
+                            secondsLate);
         }
 
         /** The store from which reads take this one's rows: its twin if it has one. */

@@ -7,6 +7,7 @@ import dev.shunt.admin.StatusApi;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.gateway.EventDrivenGateway.Pinned;
 import dev.shunt.protocol.ToCoordinator.FindFrontier;
+import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Put;
 import dev.shunt.topology.NodeId;
@@ -15,7 +16,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 class LagAfterElectionTest {
     @Test
@@ -39,9 +39,6 @@ class LagAfterElectionTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "A replay is read as soon as it has reached the old frontier",
-            withExceptions = AssertionError.class)
     void theFirstReadAfterAnOutageHasTheWritesFromBeforeIt() {
         var rehearsal = new Rehearsal(1);
         SimulatedCluster cluster = rehearsal.cluster;
@@ -62,5 +59,35 @@ class LagAfterElectionTest {
         assertThat(first.frontier().publication().point())
                 .as("the first read's point")
                 .isGreaterThanOrEqualTo(acknowledged);
+    }
+
+    @Test
+    void whileAWriteIsOverdueOnlyTheFirstReadWaitsAndAllSaySo() {
+        var rehearsal = new Rehearsal(1);
+        SimulatedCluster cluster = rehearsal.cluster;
+        cluster.traffic.stop();
+        cluster.world.runFor(ofSeconds(7));
+        cluster.network.chargeFor(request -> request instanceof ToWorker.RunEpoch ? ofSeconds(20) : Duration.ZERO);
+        rehearsal.await(rehearsal.write(List.of(new Put("orders", 1, List.of(1, 50), 1))));
+        assertThat(read(rehearsal).secondsLate()).isEmpty();
+
+        cluster.world.runFor(ofSeconds(10));
+        assertThat(read(rehearsal).secondsLate()).contains(13L);
+        assertThat(read(rehearsal).secondsLate()).contains(13L);
+
+        cluster.network.chargeFor(_ -> Duration.ZERO);
+        cluster.world.runFor(ofSeconds(30));
+        assertThat(read(rehearsal).secondsLate()).isEmpty();
+    }
+
+    private static Frontier read(Rehearsal rehearsal) {
+        return rehearsal
+                .await(rehearsal
+                        .cluster
+                        .member(new NodeId(0))
+                        .client()
+                        .gateway()
+                        .pin(FindFrontier.latest(CommitPoint.START, false)))
+                .frontier();
     }
 }

@@ -61,6 +61,11 @@ public interface Snapshot extends AutoCloseable {
         return List.of();
     }
 
+    /** Present if the whole cluster has stalled: the age of the oldest acknowledged write that this point lacks. */
+    default Optional<Long> secondsLate() {
+        return Optional.empty();
+    }
+
     /** Present if the view answers at an earlier point, for a rebuild or because it was set aside. */
     default Optional<Freeze> freezeOf(String name) {
         return setAside(name)

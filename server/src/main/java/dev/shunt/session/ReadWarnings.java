@@ -29,6 +29,12 @@ final class ReadWarnings {
                 warningOf(name, standing, seesInputs).ifPresent(text -> client.warn(SqlState.CATCHING_UP, text));
             }
         }
+        snapshot.secondsLate()
+                .filter(_ -> !names.isEmpty())
+                .ifPresent(seconds -> client.warn(
+                        SqlState.CATCHING_UP,
+                        "all tables and views are catching up: commit point %d lacks writes that were acknowledged %d s ago; see shunt status"
+                                .formatted(snapshot.point().position(), seconds)));
     }
 
     /** Those that FLUSH waits for: they are behind a large transaction, or are set aside and have yet to catch up. */

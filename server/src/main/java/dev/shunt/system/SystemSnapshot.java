@@ -88,6 +88,11 @@ public final class SystemSnapshot implements Snapshot {
     }
 
     @Override
+    public Optional<Long> secondsLate() {
+        return data.secondsLate();
+    }
+
+    @Override
     public Set<String> outdatedViews() {
         return data.outdatedViews();
     }

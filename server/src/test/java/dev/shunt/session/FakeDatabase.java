@@ -102,6 +102,7 @@ public final class FakeDatabase implements Database {
     private volatile Optional<Freeze> rebuild = Optional.empty();
     private volatile List<UncopiedTable> uncopied = List.of();
     private volatile List<StaleTable> stale = List.of();
+    private volatile Optional<Long> secondsLate = Optional.empty();
     private Optional<LargeLoad> largeLoad = Optional.empty();
     private Runnable beforeCommit = () -> {};
     private volatile Runnable beforeRows = () -> {};
@@ -182,6 +183,10 @@ public final class FakeDatabase implements Database {
 
     public void uncopied(UncopiedTable table) {
         uncopied = List.of(table);
+    }
+
+    public void stall(long seconds) {
+        secondsLate = Optional.of(seconds);
     }
 
     public void stale(StaleTable table) {
@@ -635,6 +640,11 @@ public final class FakeDatabase implements Database {
         @Override
         public List<UncopiedTable> uncopiedTables() {
             return uncopiedThen;
+        }
+
+        @Override
+        public Optional<Long> secondsLate() {
+            return secondsLate;
         }
 
         @Override

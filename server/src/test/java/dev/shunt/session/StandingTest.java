@@ -120,6 +120,14 @@ class StandingTest {
         }
     }
 
+    @Test
+    void aReadThatLacksAnOverdueWriteSaysSo() {
+        database.stall(12);
+
+        assertThat(outcomeOf("TABLE item_view")).isEqualTo("01U01");
+        assertThat(outcomeOf("SELECT 1")).isEqualTo("ok");
+    }
+
     private void enter(State state) {
         var freeze =
                 new Freeze(new CommitPoint(database.publishedCommits()), List.of("item", "item_view"), Map.of(), 0);

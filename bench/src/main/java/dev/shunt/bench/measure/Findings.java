@@ -17,6 +17,9 @@ import java.util.Set;
 /** Checks invariants, and collects what any reader finds wrong. */
 final class Findings {
     private static final String CATCHING_UP = "01U01";
+    /** They still stand at one point, so this excuses nothing. */
+    private static final String ALL_ARE_LATE = "all tables and views are catching up";
+
     private static final Set<String> WORTH_RETRYING = Set.of("40001", "53200");
     private static final int MOST_KEPT = 20;
 
@@ -95,6 +98,8 @@ final class Findings {
 
     private static boolean saysCatchingUp(SQLWarning warning) {
         return warning != null
-                && (CATCHING_UP.equals(warning.getSQLState()) || saysCatchingUp(warning.getNextWarning()));
+                && ((CATCHING_UP.equals(warning.getSQLState())
+                                && !warning.getMessage().startsWith(ALL_ARE_LATE))
+                        || saysCatchingUp(warning.getNextWarning()));
     }
 }

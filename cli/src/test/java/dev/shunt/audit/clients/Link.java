@@ -28,8 +28,8 @@ final class Link implements AutoCloseable {
     private static final int TIMEOUT_SECONDS = 100;
 
     /** An answer with one of these warnings is judged as if it had none. */
-    private static final Pattern EXCUSES_NOTHING =
-            Pattern.compile("may lack its origin's latest changes|^FLUSH does not wait for");
+    private static final Pattern EXCUSES_NOTHING = Pattern.compile(
+            "may lack its origin's latest changes|^FLUSH does not wait for|^all tables and views are catching up");
 
     private static final Pattern NAMED_POINT = Pattern.compile("catching up.* commit point (\\d+)");
     private static final AtomicInteger CONNECTIONS = new AtomicInteger();

@@ -5,6 +5,7 @@ import dev.shunt.admin.Vitals;
 import dev.shunt.change.MigrationReport;
 import dev.shunt.coordinator.epoch.Generations;
 import dev.shunt.coordinator.epoch.Pace;
+import dev.shunt.coordinator.term.LagMeter;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.ClusterState;
@@ -44,8 +45,9 @@ public final class Monitor {
         this.roster = roster;
         this.generations = generations;
         this.pace = pace;
-        lag = new LagMeter(term, term.ledger()::latest);
-        loadLag = new LagMeter(term, () -> term.state().published());
+        lag = new LagMeter(term, term.ledger()::committed, term.ledger()::latest);
+        loadLag =
+                new LagMeter(term, term.ledger()::committed, () -> term.state().published());
         reporter = new StatusReporter(term, roster, generations, lag, loadLag, writes, outdatedViews);
         sampledAt = term.loop().now();
     }

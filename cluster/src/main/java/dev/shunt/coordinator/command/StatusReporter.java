@@ -7,6 +7,7 @@ import dev.shunt.admin.StatusApi.CatchingUp;
 import dev.shunt.admin.StatusApi.NodeStatus;
 import dev.shunt.admin.StatusApi.Status;
 import dev.shunt.coordinator.epoch.Generations;
+import dev.shunt.coordinator.term.LagMeter;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.database.SetAside;

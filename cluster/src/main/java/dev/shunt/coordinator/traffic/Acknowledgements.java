@@ -76,6 +76,11 @@ final class Acknowledgements {
         }
     }
 
+    /** Covers all writes that have been acknowledged, also by earlier coordinators. */
+    CommitPoint promised() {
+        return promised;
+    }
+
     boolean areWaiting() {
         return !withheld.isEmpty();
     }

@@ -14,7 +14,6 @@ import dev.shunt.protocol.KeysRead;
 import dev.shunt.protocol.LoadFile;
 import dev.shunt.protocol.LoadInProgress;
 import dev.shunt.protocol.Portion;
-import dev.shunt.protocol.ToCoordinator.FindFrontier;
 import dev.shunt.protocol.ToCoordinator.FindPending;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToCoordinator.HashedKeys;
@@ -70,10 +69,7 @@ public final class PendingWrites {
     }
 
     public CompletableFuture<PendingChanges> findRows(HashedKeys keys) {
-        return ask(
-                () -> reads.find(FindFrontier.latest(CommitPoint.START, false)),
-                PendingWrites::rethrow,
-                (frontier, _, _) -> rows(keys, frontier.orElseThrow()));
+        return ask(reads::findAnyAge, PendingWrites::rethrow, (frontier, _, _) -> rows(keys, frontier.orElseThrow()));
     }
 
     public CompletableFuture<Boolean> mayHaveBeenReplaced(KeysRead counted) {

@@ -35,13 +35,18 @@ public final class ReadPoints {
 
     /** @param keysOf present if the asker only needs to know which keys of these tables have rows */
     private record Question(
-            FindFrontier request, Optional<List<StoreId>> keysOf, Duration since, CompletableFuture<Frontier> answer) {}
+            FindFrontier request,
+            boolean needsRecentWrites,
+            Optional<List<StoreId>> keysOf,
+            Duration since,
+            CompletableFuture<Frontier> answer) {}
 
     /** @param stale as of just before that point was taken. A source that catches up later does so beyond it */
     private record Confirmed(Question question, CommitPoint atLeast, List<StaleTable> stale) {}
 
     private final LeaderTerm term;
     private final Generations generations;
+    private final LateReads lateReads;
     private final Supplier<Set<String>> outdatedViews;
     private final List<Question> unconfirmed = new ArrayList<>();
     private final List<Confirmed> confirmed = new ArrayList<>();
@@ -49,23 +54,35 @@ public final class ReadPoints {
     private Optional<CommitPoint> loadWasAt = Optional.empty();
     private Duration loadMovedAt = Duration.ZERO;
 
-    public ReadPoints(LeaderTerm term, Generations generations, Supplier<Set<String>> outdatedViews) {
+    public ReadPoints(
+            LeaderTerm term,
+            Generations generations,
+            Supplier<CommitPoint> acknowledged,
+            Supplier<Set<String>> outdatedViews) {
+        lateReads = new LateReads(term, acknowledged);
         this.outdatedViews = outdatedViews;
         this.term = term;
         this.generations = generations;
     }
 
     public CompletableFuture<Frontier> find(FindFrontier request) {
-        return ask(request, Optional.empty());
+        return ask(request, !request.flush(), Optional.empty());
+    }
+
+    /** For whoever lays the log's later writes over it, and so need not mind its age. */
+    CompletableFuture<Frontier> findAnyAge() {
+        return ask(FindFrontier.latest(CommitPoint.START, false), false, Optional.empty());
     }
 
     /** During a failover this may be older than the published one, so the log's later writes must be laid over it. */
     CompletableFuture<Frontier> findForKeysOf(List<StoreId> tables) {
-        return ask(FindFrontier.latest(CommitPoint.START, false), Optional.of(tables));
+        return ask(FindFrontier.latest(CommitPoint.START, false), false, Optional.of(tables));
     }
 
-    private CompletableFuture<Frontier> ask(FindFrontier request, Optional<List<StoreId>> keysOf) {
-        var question = new Question(request, keysOf, term.loop().now(), new CompletableFuture<>());
+    private CompletableFuture<Frontier> ask(
+            FindFrontier request, boolean needsRecentWrites, Optional<List<StoreId>> keysOf) {
+        var question =
+                new Question(request, needsRecentWrites, keysOf, term.loop().now(), new CompletableFuture<>());
         unconfirmed.add(question);
         confirm();
         return question.answer;
@@ -78,6 +95,7 @@ public final class ReadPoints {
 
     public void review() {
         confirm();
+        lateReads.review();
         if (!confirmed.isEmpty()) {
             generations.readable().ifPresentOrElse(this::answer, this::answerFromTheOpening);
         }
@@ -137,6 +155,7 @@ public final class ReadPoints {
                         unreadyHolds(published, state),
                         outdated(),
                         uncopied,
+                        Optional.empty(),
                         Optional.empty()));
         Optional<Interim> beyond = interim.filter(
                 epoch -> !state.published().point().covers(epoch.publication().point()));
@@ -145,6 +164,8 @@ public final class ReadPoints {
                 .filter(frontier -> frontier.publication().point().covers(waiting.atLeast))
                 .filter(frontier -> frontier.publication().point().covers(generations.servesFrom()))
                 .map(frontier -> frontier.withStale(waiting.stale, stale))
+                .flatMap(frontier ->
+                        waiting.question.needsRecentWrites ? lateReads.admit(frontier) : Optional.of(frontier))
                 .filter(waiting.question.answer::complete)
                 .isPresent());
     }
@@ -168,6 +189,7 @@ public final class ReadPoints {
                         unreadyHolds(now, state),
                         outdated(),
                         uncopied,
+                        Optional.empty(),
                         Optional.empty()));
     }
 

@@ -197,6 +197,10 @@ public final class WriteIntake {
         return acknowledgements.areWaiting();
     }
 
+    public CommitPoint acknowledged() {
+        return acknowledgements.promised();
+    }
+
     public LockedKeys lockedKeys() {
         return lockedKeys;
     }

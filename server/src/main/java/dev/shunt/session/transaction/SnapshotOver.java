@@ -49,6 +49,11 @@ interface SnapshotOver extends Snapshot {
     }
 
     @Override
+    default Optional<Long> secondsLate() {
+        return base().secondsLate();
+    }
+
+    @Override
     default Set<String> outdatedViews() {
         return base().outdatedViews();
     }

@@ -1,6 +1,5 @@
-package dev.shunt.coordinator.command;
+package dev.shunt.coordinator.term;
 
-import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.CommitPoint;
 import dev.shunt.protocol.Publication;
 import java.time.Duration;
@@ -8,8 +7,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.function.Supplier;
 
-/** Remembers when the writes that are not yet published were committed. */
-final class LagMeter {
+/** Remembers when the writes that are not yet published were committed, or acknowledged. */
+public final class LagMeter {
     /** Bounds the marks, however many writes wait. */
     private static final Duration GRAIN = Duration.ofMillis(20);
 
@@ -17,10 +16,12 @@ final class LagMeter {
     private record Mark(Duration at, CommitPoint end) {}
 
     private final LeaderTerm term;
+    private final Supplier<CommitPoint> written;
     private final Supplier<Publication> readable;
     private final Deque<Mark> marks = new ArrayDeque<>();
 
-    LagMeter(LeaderTerm term, Supplier<Publication> readable) {
+    public LagMeter(LeaderTerm term, Supplier<CommitPoint> written, Supplier<Publication> readable) {
+        this.written = written;
         this.readable = readable;
         this.term = term;
         // Writes that an earlier coordinator left unpublished have waited through the time without one.
@@ -30,19 +31,19 @@ final class LagMeter {
         });
     }
 
-    void review() {
-        CommitPoint committed = term.ledger().committed();
-        if (marks.isEmpty() || !marks.getLast().end.covers(committed)) {
+    public void review() {
+        CommitPoint end = written.get();
+        if (marks.isEmpty() || !marks.getLast().end.covers(end)) {
             boolean recent =
                     !marks.isEmpty() && term.loop().since(marks.getLast().at).compareTo(GRAIN) < 0;
-            marks.add(new Mark(recent ? marks.removeLast().at : term.loop().now(), committed));
+            marks.add(new Mark(recent ? marks.removeLast().at : term.loop().now(), end));
         }
         while (!marks.isEmpty() && readable.get().point().covers(marks.getFirst().end)) {
             marks.removeFirst();
         }
     }
 
-    double seconds() {
+    public double seconds() {
         review();
         return marks.isEmpty() ? 0 : term.loop().since(marks.getFirst().at).toMillis() / 1000.0;
     }
