@@ -99,7 +99,9 @@ final class EasyHash implements UnaryOperator<Expression> {
     private static void addWanted(Expression expression, Set<String> wanted) {
         if (expression instanceof Call call) {
             for (Expression argument : call.arguments()) {
-                if (argument instanceof Constant(Object value, Type _) && value != null && !(value instanceof Number)) {
+                if (argument instanceof Constant(Object value, Type _)
+                        && value != null
+                        && !(value instanceof Number || value instanceof Boolean)) {
                     String digits = ValueText.format(value).replaceAll("[-%^$]", "");
                     if (digits.matches("[0-9a-f]{1,32}") && (digits.length() == DIGITS || PassingValues.hashes(call))) {
                         // It then begins and ends so, unless the part is longer than half of it.

@@ -9,6 +9,7 @@ import dev.shunt.dataflow.Source;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.StoreInput;
+import dev.shunt.dataflow.WindowStack;
 import dev.shunt.expression.Expression;
 import dev.shunt.planner.Downstream;
 import dev.shunt.planner.GraphVersion;
@@ -100,12 +101,21 @@ record Excerpt(List<ViewDefinition> views, Dataflow before, Dataflow transition,
         return new Dataflow(dataflow.stores().stream()
                 .map(store -> store instanceof Store.Derived derived
                         ? Stores.like(
-                                derived,
+                                withCalls(derived, change),
                                 store.id(),
                                 derived.inputs().stream().map(changed).toList(),
                                 derived.forkOf())
                         : store)
                 .toList());
+    }
+
+    /** A stack's calls have formulas of their own. Those of any other window only name columns. */
+    private static Store.Derived withCalls(Store.Derived store, UnaryOperator<Expression> change) {
+        return store instanceof Store.Ranking ranking && ranking.stack().isPresent()
+                ? ranking.withStack(new WindowStack(ranking.stack().get().calls().stream()
+                        .map(call -> call.rewrite(change))
+                        .toList()))
+                : store;
     }
 
     /** With the clock's, if a read takes the time from it. */

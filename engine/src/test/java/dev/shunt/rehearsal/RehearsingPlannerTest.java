@@ -186,6 +186,16 @@ class RehearsingPlannerTest {
     }
 
     @Test
+    void aHashThatAWindowReadsIsNoDifference() {
+        String filter = """
+                id IN (SELECT id FROM (SELECT id, lag(md5(status || nth)) OVER (PARTITION BY shop ORDER BY id) AS earlier
+                  FROM (SELECT *, count(*) OVER (PARTITION BY shop ORDER BY id) AS nth FROM orders) o) o WHERE earlier = md5('a secret'))
+                OR md5(status) = md5('a secret')""";
+
+        assertThat(rehearse(plan(planner, filter))).isInstanceOf(RehearsalOutcome.Passed.class);
+    }
+
+    @Test
     void rowsAreFoundThatMakeALargeGroup() {
         assertThat(rehearse(plan(planner, "shop IN (SELECT shop FROM orders GROUP BY 1 HAVING count(*) > 1000)")))
                 .isEqualTo(new RehearsalOutcome.Passed(3, 3));
