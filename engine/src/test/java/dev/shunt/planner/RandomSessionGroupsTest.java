@@ -55,7 +55,16 @@ class RandomSessionGroupsTest {
                             "first_value(a) OVER (v ROWS 1 PRECEDING)",
                             "first_value(a) OVER (PARTITION BY who, ts::date ORDER BY {stored})"),
             "ends", List.of("min(ts), max(ts)", "max(ts), count(DISTINCT a)", "min(ts) FILTER (WHERE a > 2), max(id)"),
-            "by", List.of("who, nr", "nr, who", "who || '-' || nr", "md5(who || '-' || nr)", "who, ts::date", "nr"));
+            "by",
+                    List.of(
+                            "who, nr",
+                            "nr, who",
+                            "who || '-' || nr",
+                            "md5(who || '-' || nr)",
+                            "md5(who || '-' || nr), who, nr",
+                            "md5((nr % 2)::text), who",
+                            "who, ts::date",
+                            "nr"));
     private static final List<String> EDITED =
             CHOICES.keySet().stream().sorted().toList();
 

@@ -86,7 +86,7 @@ final class ShortRuns {
             List<Term> keys,
             List<Aggregation.Call> calls,
             WindowLayer.Live live) {
-        boolean areGroups = partition.equals(keys);
+        boolean areGroups = partition.stream().allMatch(Dependencies.of(Rows.of(below.window()), keys)::determines);
         if (calls.stream().allMatch(call -> overRun(call, areGroups).isEmpty())) {
             return Optional.empty();
         }
@@ -110,7 +110,7 @@ final class ShortRuns {
                         DecidingRow.of(call, bare).map(DecidingRow::rival).orElse(Optional.of(whole)));
     }
 
-    /** What a key such as {@code md5(user_id || '-' || session_no)} is made of. Several runs may then be one group. */
+    /** What a key such as {@code md5(user_id || '-' || session_no)} is made of. Several runs may then be one group, unless those are keys too. */
     private static Optional<List<Term>> runsBehind(List<Term> keys, Atom.Ranked lower) {
         var parts = new LinkedHashSet<Term>();
         lower.partition().forEach(key -> parts.add(Instance.of(lower).passedOn(key)));
