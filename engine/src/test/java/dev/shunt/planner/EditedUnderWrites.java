@@ -19,6 +19,7 @@ import java.util.stream.IntStream;
 
 /** Takes some views through a few versions under random writes, and compares them with PostgreSQL's after each epoch. */
 final class EditedUnderWrites {
+    private static final int LEVEL = 7;
     private static final int VERSIONS = 4;
     private static final int EPOCHS = 7;
 
@@ -48,7 +49,7 @@ final class EditedUnderWrites {
      */
     void run(Supplier<List<String>> versions, Consumer<Dataflow> expectation) throws SQLException {
         boolean upgrades = seed % 6 == 5;
-        var level = new AtomicInteger(upgrades ? 5 : 6);
+        var level = new AtomicInteger(upgrades ? 5 + seed / 6 % 2 : LEVEL);
         try (Connection postgres = Postgres.shared().freshDatabase()) {
             Postgres.execute(postgres, tables);
             try (var rig =
@@ -62,7 +63,7 @@ final class EditedUnderWrites {
                 rig.epoch(writes.next(rig.live().catalog(), ids / 2), 0);
                 for (int version = 0; version < VERSIONS; version++) {
                     Plan plan = change(rig, versions.get());
-                    assertThat(Feature.newerThan(level.getAndSet(6), plan.next()))
+                    assertThat(Feature.newerThan(level.getAndSet(LEVEL), plan.next()))
                             .isEmpty();
                     if (!upgrades) {
                         expectation.accept(plan.next().dataflow());

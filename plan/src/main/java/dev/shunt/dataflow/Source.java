@@ -90,6 +90,6 @@ public sealed interface Source {
      */
     record Lookup(Side side, List<Expression> key, Optional<StoreId> referrers) {}
 
-    /** A table, groups or an index, filtered and projected before the join. */
+    /** A table, groups or an index, filtered and projected before the join. The rows that look up others may be a stack's too. */
     record Side(StoreId store, Expression filter, List<Expression> columns) {}
 }

@@ -17,6 +17,9 @@ import java.util.function.UnaryOperator;
  */
 public record WindowStack(List<Call> calls) {
     public static final int FEATURE_LEVEL = 6;
+    /** From this feature level on, a stack's rows can look up others. */
+    public static final int LOOKUP_LEVEL = 7;
+
     public static final WindowStack EMPTY = new WindowStack(List.of());
 
     /**

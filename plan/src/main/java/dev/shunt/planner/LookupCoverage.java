@@ -35,7 +35,10 @@ final class LookupCoverage {
 
     /** What is wrong with the source, in words that follow the name of its reader. */
     Optional<String> faultOf(Source.LookedUp source) {
-        if (source.stores().map(stores::get).anyMatch(Store.Ranking.class::isInstance)) {
+        if ((stores.get(source.rows().store()) instanceof Store.Ranking root
+                        && root.stack().isEmpty())
+                || source.lookups().stream()
+                        .anyMatch(lookup -> stores.get(lookup.side().store()) instanceof Store.Ranking)) {
             return Optional.of("has a ranking for a side");
         }
         // For each column so far, its value over its own store, and the side that it comes from.

@@ -84,6 +84,7 @@ public final class WholeGroupReads {
         Store store = stores.get(rows.store());
         return totalsIn(other)
                 .filter(totals -> store instanceof Store.Index
+                        || store instanceof Store.Ranking
                         || store.keyColumns().size() > totals.keyWidth()
                         || (store instanceof Store.Table && totals.keyWidth() > 0))
                 .anyMatch(totals -> tablesOf(store.id()).containsAll(tablesOf(totals.id())));

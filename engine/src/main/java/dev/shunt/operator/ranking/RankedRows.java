@@ -50,9 +50,10 @@ record RankedRows(RankingOperator operator, Trace rows, StoredPages pages) imple
                 List.of(part(pass, first, range), whole(pass, between), part(pass, last, range)), rows -> rows);
     }
 
-    /** Null unless the bound lies within a partition. */
+    /** Null unless the bound lies within a partition that has the range's prefix. */
     private byte[] partitionAround(byte[] bound, PositionRange range, RankingPass pass) {
-        if (bound.length <= range.prefix().length) {
+        if (bound.length <= range.prefix().length
+                || !PositionRange.within(range.prefix()).contains(bound)) {
             return null;
         }
         WeightedBatch next = SliceScan.nextRows(pass.scanAdded(List.of(PositionRange.ALL.from(bound))));

@@ -363,6 +363,21 @@ public final class Blueprint implements LayoutContext {
         return live.contains(outlines(key)) || (!live.contains(outlines(ownKey)) && isRankedBy(ranked.atom(), key));
     }
 
+    /**
+     * Whether ranked rows lie on a stack by just this key, and are to look it up from there. An index by that key would only store them
+     * again where they are. One that is live stays.
+     */
+    boolean isStackedBy(Instance rows, List<Term> key) {
+        return policy.allowsLookupsFromStacks()
+                && rows.atom() instanceof Atom.Ranked ranked
+                && layerOf(ranked)
+                        .filter(layer -> layer.base()
+                                .partition()
+                                .equals(key.stream().map(layer::flat).toList()))
+                        .isPresent()
+                && !precedent.keysOfIndexes(Rows.of(ranked).innerId().outline()).contains(outlines(key));
+    }
+
     private static List<Long> outlines(List<Term> key) {
         return key.stream().map(term -> term.id().outline()).toList();
     }

@@ -52,6 +52,11 @@ public final class LookupPolicy {
         return featureLevel >= WindowStack.FEATURE_LEVEL;
     }
 
+    /** See {@link SnowflakeRoot}. */
+    boolean allowsLookupsFromStacks() {
+        return allowsOtherFeeds() && featureLevel >= WindowStack.LOOKUP_LEVEL;
+    }
+
     RankingSurvey rankings() {
         rankings = rankings == null ? new RankingSurvey(views) : rankings;
         return rankings;

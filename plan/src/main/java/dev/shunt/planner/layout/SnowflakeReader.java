@@ -70,7 +70,11 @@ final class SnowflakeReader {
                                 term -> Optional.ofNullable(root.keys().get(term))
                                         .orElseGet(() -> reader.stored(term)));
                     }
-                    return new Tap(tree.input(), and(reader.filter(root.tested())), rows.copies(), reader::read);
+                    Expression filter = and(reader.filter(root.tested()));
+                    return root.isStack()
+                            ? new Tap(
+                                    tree.input(), filter, rows.copies(), reader::read, term -> reader.read(term, rows))
+                            : new Tap(tree.input(), filter, rows.copies(), reader::read);
                 })
                 .toList();
     }
@@ -240,6 +244,21 @@ final class SnowflakeReader {
 
     private Expression read(Term.Leaf leaf) {
         return guarded(valueOf(snowflake.nearest(leaf)));
+    }
+
+    /** A stack is asked for whole formulas, as it may be sorted by one, or can spare the record that one opens. */
+    private Expression read(Term term, Tap stack) {
+        if (!(term instanceof Term.Call call) || call.function() == Function.FAILURE_OF) {
+            return Terms.toExpression(term, this::read);
+        }
+        return Terms.leaves(call).stream().allMatch(leaf -> leaf.instance().equals(snowflake.root()))
+                ? stack.read(call)
+                : new Expression.Call(
+                        call.function(),
+                        call.arguments().stream()
+                                .map(argument -> read(argument, stack))
+                                .toList(),
+                        call.type());
     }
 
     private Expression stored(Term term) {

@@ -20,12 +20,12 @@ import java.util.stream.Collectors;
 
 /**
  * The scans whose sum is the root of a {@link Snowflake}. A table or groups serves as it is, and so does each branch of a union
- * of those. Any other rows are copied into an index.
+ * of those. So does a stack whose partitions are the one key that its rows look up. Any other rows are copied into an index.
  *
  * @param tested the snowflake's conditions that the scans' rows have passed
- * @param keys the terms that an index has as columns of its key
+ * @param keys the terms that an index or a stack has as columns of its key
  */
-record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expression> keys) {
+record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expression> keys, boolean isStack) {
     static SnowflakeRoot of(Blueprint blueprint, Snowflake snowflake, List<Term> read) {
         Instance root = snowflake.root();
         List<Term> own = Terms.leaves(read).stream()
@@ -51,9 +51,17 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
                 && !key.containsAll(root.key().orElseThrow())
                 && blueprint.moves(table, key);
         if (isScanned(root) && !moves) {
-            return new SnowflakeRoot(blueprint.taps(Rows.of(root.atom()), own), _ -> false, Map.of());
+            return new SnowflakeRoot(blueprint.taps(Rows.of(root.atom()), own), _ -> false, Map.of(), false);
         }
         Operand operand = Operand.part(snowflake.rows(), Set.of(root));
+        if (!given.isEmpty()
+                && allGoBy(given, first)
+                && first.stream().allMatch(step -> partitionWidth(step, blueprint) == given.size())
+                && !isPickedByAResult(operand.rows())
+                && blueprint.isStackedBy(root, given)) {
+            return new SnowflakeRoot(
+                    blueprint.taps(Rows.of(root.atom()), own), _ -> false, columnsOf(given, given), true);
+        }
         List<Term> stored = hasOneKey ? key : blueprint.liveOrders().arranged(key, operand.rows(), operand.restate());
         IndexDesign index = blueprint
                 .joins()
@@ -64,11 +72,18 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
                         hasOneKey ? partitionWidth(first.getFirst(), blueprint) : key.size(),
                         own.stream().map(operand.restate()).toList()));
         return new SnowflakeRoot(
-                List.of(blueprint.scan(index, operand)),
-                operand::covers,
-                key.stream()
-                        .collect(Collectors.toMap(
-                                term -> term, term -> new Port(Port.LEFT, stored.indexOf(term)).read(term.type()))));
+                List.of(blueprint.scan(index, operand)), operand::covers, columnsOf(key, stored), false);
+    }
+
+    private static Map<Term, Expression> columnsOf(List<Term> key, List<Term> stored) {
+        return key.stream()
+                .collect(Collectors.toMap(
+                        term -> term, term -> new Port(Port.LEFT, stored.indexOf(term)).read(term.type())));
+    }
+
+    /** As the first row of each session is. An index holds only those, and spares each reader the windows over all the others. */
+    private static boolean isPickedByAResult(Rows rows) {
+        return Terms.leaves(rows.conjuncts()).stream().anyMatch(Term.Leaf::isComputedByARanking);
     }
 
     private static boolean allGoBy(List<Term> key, List<Step> lookups) {

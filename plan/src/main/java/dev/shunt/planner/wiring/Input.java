@@ -39,7 +39,7 @@ public sealed interface Input {
     }
 
     /**
-     * Each row of a table, groups or an index, with what some lookups find for it. The first lookup is side 1. An inner, semi or
+     * Each row of a table, groups, an index or a stack, with what some lookups find for it. The first lookup is side 1. An inner, semi or
      * anti join tests a side's {@linkplain Port#presence presence} in the edge's filter.
      */
     record Lookups(StoreId rows, List<Lookup> lookups) implements Input {

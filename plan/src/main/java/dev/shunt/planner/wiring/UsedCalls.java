@@ -29,12 +29,13 @@ public final class UsedCalls {
 
     public void admit(List<Edge> readers) {
         for (Edge edge : readers) {
-            if (edge.input() instanceof Input.Scan(StoreId store)
-                    && stackOf(store).isPresent()) {
-                edge.reads()
-                        .forEach(read ->
-                                columnsOf(store).set(Port.at(read.index()).column()));
-            }
+            edge.input()
+                    .root()
+                    .filter(store -> stackOf(store).isPresent())
+                    .ifPresent(store -> edge.reads().stream()
+                            .map(read -> Port.at(read.index()))
+                            .filter(port -> port.side() == Port.LEFT)
+                            .forEach(port -> columnsOf(store).set(port.column())));
         }
     }
 
