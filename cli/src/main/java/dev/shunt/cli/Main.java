@@ -119,7 +119,7 @@ public final class Main {
         boolean json = words.contains("--json");
         AdminClient.warmUp(json || !applies);
         Optional<ApplyCommand> plain =
-                applies ? PlainArguments.parse(ApplyCommand.class, words.subList(1, words.size())) : Optional.empty();
+                applies ? PlainArguments.parse(new ApplyCommand(), words.subList(1, words.size())) : Optional.empty();
         int exit = plain.isPresent() ? run(plain.get(), json) : run(arguments, json);
         if (System.out.checkError()) {
             System.err.println("The output is incomplete: its disk is full, or its reader has gone.");

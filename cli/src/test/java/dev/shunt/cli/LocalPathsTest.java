@@ -43,7 +43,7 @@ class LocalPathsTest {
 
     @Test
     void theQuickParserLeavesAUrlToPicocli() {
-        assertThat(PlainArguments.parse(ApplyCommand.class, List.of("s3://graphs/shop")))
+        assertThat(PlainArguments.parse(new ApplyCommand(), List.of("s3://graphs/shop")))
                 .isEmpty();
     }
 

@@ -24,7 +24,7 @@ class PlainArgumentsTest {
             List<String> arguments = random.ints(random.nextInt(6), 0, 2 * words.size())
                     .mapToObj(index -> index < words.size() ? words.get(index) : values.get(index % values.size()))
                     .toList();
-            Optional<ApplyCommand> plain = PlainArguments.parse(ApplyCommand.class, arguments);
+            Optional<ApplyCommand> plain = PlainArguments.parse(new ApplyCommand(), arguments);
             if (plain.isPresent()) {
                 taken++;
                 CommandLine full = picocli();

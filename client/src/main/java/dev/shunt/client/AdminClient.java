@@ -22,8 +22,10 @@ import dev.shunt.client.Dialler.Dialled;
 import dev.shunt.inspect.Inspection;
 import dev.shunt.value.SqlState;
 import java.io.FileNotFoundException;
+import java.math.BigDecimal;
 import java.net.ConnectException;
 import java.net.InetAddress;
+import java.nio.channels.SocketChannel;
 import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -39,6 +41,7 @@ import java.util.Set;
 import java.util.SimpleTimeZone;
 import java.util.TimeZone;
 import java.util.UUID;
+import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.locks.LockSupport;
@@ -88,30 +91,33 @@ public class AdminClient implements AutoCloseable {
         this.addresses = new NodeAddresses(url);
     }
 
-    /** Loads the driver, and if it will be needed the JSON mapper, on other cores while the caller reads its arguments. */
+    /** Loads the driver, and if it will be needed the JSON mapper, on other cores while the caller reads its arguments and files. */
     public static void warmUp(boolean withMapper) {
-        Thread.ofPlatform().daemon().start(() -> {
-            var _ = UUID.randomUUID();
-            var _ = PlainJson.read(PlainJson.write(new MigrationApi.Watch(0)), MigrationApi.Watch.class);
+        // The longest come first. The driver and the JSON parser would go through all of these one after the other.
+        aside(Driver::isRegistered);
+        aside(() -> BigDecimal.valueOf(1));
+        aside(() -> new GregorianCalendar(new SimpleTimeZone(0, "UTC")));
+        aside(UUID::randomUUID);
+        aside(() -> List.of(NumberFormat.getIntegerInstance(), TimeZone.getDefault()));
+        aside(() -> {
+            SocketChannel.open().close();
+            return InetAddress.getLoopbackAddress();
+        });
+        aside(() -> {
+            String json = PlainJson.write(new MigrationApi.Watch(0));
             if (withMapper) {
                 Json.prepare(MigrationReport.class);
             } else {
                 PlainJson.prepare(MigrationApi.ApplyRequest.class);
                 PlainJson.prepare(ApplyReply.class);
             }
+            return PlainJson.read(json, MigrationApi.Watch.class);
         });
-        Thread.ofPlatform().daemon().start(() -> {
-            Driver.isRegistered();
-            TimeZone.getDefault();
-        });
-        // Each of these reads locale data, and the driver needs them one after the other in its login.
-        Thread.ofPlatform().daemon().start(() -> {
-            var _ = new GregorianCalendar(new SimpleTimeZone(0, "UTC"));
-        });
-        Thread.ofPlatform().daemon().start(() -> {
-            var _ = NumberFormat.getIntegerInstance();
-            var _ = InetAddress.getLoopbackAddress();
-        });
+    }
+
+    /** Whatever fails here fails again where it is needed. */
+    private static void aside(Callable<?> loading) {
+        Thread.ofPlatform().daemon().start(new FutureTask<>(loading));
     }
 
     /** Starts to connect on another thread, for a caller that has files to read first. */

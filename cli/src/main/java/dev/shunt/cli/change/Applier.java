@@ -11,6 +11,7 @@ import dev.shunt.change.Phase;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.cli.common.Exit;
+import dev.shunt.cli.common.PlainOptions;
 import dev.shunt.cli.input.GraphInput;
 import dev.shunt.cli.input.SavedPlan;
 import dev.shunt.cli.show.Palette;
@@ -29,11 +30,12 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** Plans, asks, migrates and waits: what {@code apply}, {@code revert} and {@code rebuild} share. */
-final class Applier {
+final class Applier implements PlainOptions {
     // Lets apply run unattended; the time saved was not measured. Off, so that a person sees the plan first. Turn it on
     // in scripts. No journal entry covers it; see docs/contract.md.
     @Option(
@@ -42,7 +44,7 @@ final class Applier {
     private boolean yes;
 
     @Mixin
-    private PlanFlags flags;
+    private PlanFlags flags = new PlanFlags();
 
     @Option(
             names = {"-m", "--message"},
@@ -57,7 +59,7 @@ final class Applier {
     private Optional<String> commit = Optional.empty();
 
     @Mixin
-    private AuthorFlag author;
+    private AuthorFlag author = new AuthorFlag();
 
     // Gives a refusal in place of a wait; there is no gain to measure. Off, as a queued change goes live with no
     // further command. Turn it on where a late change is worse than none. journal/migrations-side-by-side.md has the
@@ -260,5 +262,19 @@ final class Applier {
             cluster.say("");
         }
         return "yes".equals(Objects.requireNonNullElse(answer, "").strip());
+    }
+
+    @Override
+    public boolean take(String option, Supplier<String> value) {
+        switch (option) {
+            case "--yes" -> yes = true;
+            case "--message" -> message = Optional.of(value.get());
+            case "--commit" -> commit = Optional.of(value.get());
+            case "--no-wait" -> noWait = true;
+            default -> {
+                return flags.take(option, value);
+            }
+        }
+        return true;
     }
 }

@@ -2,6 +2,7 @@ package dev.shunt.cli.change;
 
 import dev.shunt.admin.Problem;
 import dev.shunt.cli.common.ClusterOptions;
+import dev.shunt.cli.common.PlainOptions;
 import dev.shunt.cli.input.GraphInput;
 import dev.shunt.cli.input.SavedPlan;
 import dev.shunt.client.AdminClient;
@@ -10,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.function.Supplier;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -31,7 +33,7 @@ import picocli.CommandLine.Parameters;
             "  shunt apply graph --select lane_daily+",
             "  shunt apply change.plan"
         })
-public final class ApplyCommand implements Callable<Integer> {
+public final class ApplyCommand implements Callable<Integer>, PlainOptions {
     static final String GRAPH =
             "A folder of .sql files, one such file, a dbt project or its manifest.json, or a saved plan.";
 
@@ -55,13 +57,13 @@ public final class ApplyCommand implements Callable<Integer> {
     private boolean audit;
 
     @Mixin
-    private MergeFlags merge;
+    private MergeFlags merge = new MergeFlags();
 
     @Mixin
-    private Applier applier;
+    private Applier applier = new Applier();
 
     @Mixin
-    private ClusterOptions cluster;
+    private ClusterOptions cluster = new ClusterOptions();
 
     @Override
     public Integer call() throws IOException {
@@ -82,5 +84,17 @@ public final class ApplyCommand implements Callable<Integer> {
                 return cluster.fail(new Problem(Problem.Kind.BAD_INPUT, invalid.getMessage()), desired);
             }
         }
+    }
+
+    @Override
+    public boolean take(String option, Supplier<String> value) {
+        switch (option) {
+            case "--track" -> track = true;
+            case PARAMETER -> graph = Path.of(value.get());
+            default -> {
+                return applier.take(option, value) || cluster.take(option, value);
+            }
+        }
+        return true;
     }
 }

@@ -1,11 +1,13 @@
 package dev.shunt.cli.change;
 
 import dev.shunt.change.Budget;
+import dev.shunt.cli.common.PlainOptions;
 import java.util.Optional;
+import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** The flags that say what a migration may take. */
-final class BudgetFlags {
+final class BudgetFlags implements PlainOptions {
     // This limit and the next two refuse a change before it starts; that gain was not measured. Off, as only you know
     // what you can spare, and with one, apply samples again and may scan a join's stores for up to 20 s. Set one when a
     // change must end in time, or when disk or memory is short. See journal/estimates.md and
@@ -39,5 +41,19 @@ final class BudgetFlags {
 
     Budget budget() {
         return new BudgetFile(window, disk, memory, cpuShare, Optional.empty()).budget();
+    }
+
+    @Override
+    public boolean take(String option, Supplier<String> value) {
+        switch (option) {
+            case "--window" -> window = Optional.of(value.get());
+            case "--max-disk" -> disk = Optional.of(value.get());
+            case "--max-memory" -> memory = Optional.of(value.get());
+            case "--cpu-share" -> cpuShare = Optional.of(value.get());
+            default -> {
+                return false;
+            }
+        }
+        return true;
     }
 }

@@ -6,17 +6,19 @@ import dev.shunt.change.Budget;
 import dev.shunt.change.Edits;
 import dev.shunt.change.PlanOptions;
 import dev.shunt.change.Units;
+import dev.shunt.cli.common.PlainOptions;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 /** The flags that say what a plan may do. */
-final class PlanFlags {
+final class PlanFlags implements PlainOptions {
     private static final String DEFAULT_RETAIN = "5m";
 
     @Mixin
-    private BudgetFlags limits;
+    private BudgetFlags limits = new BudgetFlags();
 
     // Saves the upkeep of the old views while the new are built: 280 inputs rather than 290 in Larkspur's change 13.
     // The time saved was not measured. Off, as those views go stale, and a cancel takes as long as the rebuild. Turn it
@@ -97,5 +99,19 @@ final class PlanFlags {
                 new PlanOptions(fullRefresh, allowRebuild, allowDataLoss, budget, retainMillis, held),
                 edits,
                 allowMassDrop);
+    }
+
+    @Override
+    public boolean take(String option, Supplier<String> value) {
+        switch (option) {
+            case "--allow-rebuild" -> allowRebuild = true;
+            case "--full-refresh" -> fullRefresh = true;
+            case "--hold" -> hold = true;
+            case "--retain" -> retain = Optional.of(value.get());
+            default -> {
+                return limits.take(option, value);
+            }
+        }
+        return true;
     }
 }

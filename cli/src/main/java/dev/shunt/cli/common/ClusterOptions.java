@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 import picocli.CommandLine.Option;
 
 /** What every command that talks to a cluster takes, and where its words go. */
-public final class ClusterOptions {
+public final class ClusterOptions implements PlainOptions {
     public static final int DEFAULT_PORT = 5433;
 
     @Option(
@@ -82,5 +82,17 @@ public final class ClusterOptions {
             System.out.println(Json.write(Map.of("problem", problem)));
         }
         return Exit.of(problem);
+    }
+
+    @Override
+    public boolean take(String option, Supplier<String> value) {
+        switch (option) {
+            case "--url" -> url = Optional.of(ClusterUrl.parse(value.get()));
+            case "--json" -> json = true;
+            default -> {
+                return false;
+            }
+        }
+        return true;
     }
 }
