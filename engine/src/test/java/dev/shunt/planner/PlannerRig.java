@@ -94,7 +94,9 @@ final class PlannerRig implements AutoCloseable {
     }
 
     Plan begin(List<SourceFile> desired, PlanOptions options) {
-        Plan plan = planner.plan(Codec.decode(Codec.encode(live), GraphVersion.class), desired, options, freeNumber);
+        GraphVersion logged = Codec.decode(Codec.encode(live), GraphVersion.class);
+        planner.prepareFor(logged);
+        Plan plan = planner.plan(logged, desired, options, freeNumber);
         assertThat(new Rehearser(live, plan, planner.read(desired)).rehearse(Duration.ofSeconds(20)))
                 .as("the rehearsal of a plan that is right")
                 .isInstanceOf(RehearsalOutcome.Passed.class);

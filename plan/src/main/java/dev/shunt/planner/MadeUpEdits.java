@@ -44,9 +44,9 @@ public final class MadeUpEdits {
                         new PlanOptions(false, false, false, Optional.empty()),
                         Precautions.NONE,
                         Set.of(),
-                        Set.of(),
+                        Optional.empty(),
                         firstFreeNumber)
-                .plan(live.sources(), new LiveState(live.catalog(), live.dataflow(), live.labels()));
+                .plan(live.sources(), new LiveState(live.catalog(), live.dataflow(), live.labels()).prepared());
     }
 
     private static ViewDefinition filtered(ViewDefinition view) {

@@ -19,7 +19,6 @@ import dev.shunt.planner.normalize.NormalView;
 import dev.shunt.planner.normalize.SharedGroups;
 import dev.shunt.planner.reuse.LiveRankings;
 import dev.shunt.planner.reuse.LiveState;
-import dev.shunt.planner.reuse.Shortcut;
 import dev.shunt.planner.tables.RefitPlanning;
 import dev.shunt.sql.GraphReader;
 import dev.shunt.sql.parse.Comments;
@@ -33,7 +32,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.SortedSet;
 import java.util.concurrent.atomic.AtomicReference;
-import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntSupplier;
 import java.util.function.Supplier;
@@ -103,7 +101,7 @@ public final class Planner {
                 new SharedGroups(stored::contains),
                 new LiveRankings(live.dataflow(), live.labels()),
                 Set.of());
-        prepared.set(new Prepared(live, stateOf(live)));
+        prepared.set(new Prepared(live, stateOf(live).prepared()));
         FootprintFinder.withoutRetained(live);
     }
 
@@ -173,7 +171,7 @@ public final class Planner {
                                 options,
                                 precautions,
                                 storedAnew,
-                                Set.of(),
+                                Optional.empty(),
                                 firstFreeNumber)
                         .plan(sources, stateOf(bare)));
         return new OutputPlanning(bare, Set.of()).addTo(GrantPlanning.addTo(plan, Grants.NONE, bound), bound);
@@ -194,7 +192,8 @@ public final class Planner {
             time.get()
                     .filter(_ -> featureLevel() >= ClockedGraph.HORIZON_LEVEL)
                     .ifPresent(now -> graph.at(now, options.movesHorizons().isPresent()));
-            BiFunction<Precautions, Set<String>, Plan> planning = (taken, stopping) -> GrantPlanning.addTo(
+            LiveState state = stateOf(live);
+            Function<Optional<Set<String>>, Plan> planning = stopping -> GrantPlanning.addTo(
                     withoutStoredClock(
                             bound,
                             graph,
@@ -207,14 +206,14 @@ public final class Planner {
                                                     ? List.of()
                                                     : formsOf(live, sharing),
                                             options,
-                                            taken,
+                                            precautions,
                                             storedAnew,
                                             stopping,
                                             firstFreeNumber)
-                                    .plan(desired, stateOf(live))),
+                                    .plan(desired, state)),
                     live.catalog().grants(),
                     bound);
-            Plan plan = planning.apply(precautions, Set.of());
+            Plan plan = planning.apply(Optional.empty());
             if (!RefitPlanning.checksOf(plan).isEmpty()) {
                 // A row that does not fit is common, and would leave stopped views to be built again.
                 return PlanValidator.validated(live, plan, firstFreeNumber);
@@ -224,9 +223,8 @@ public final class Planner {
                         live,
                         RebuildPlanning.instead(
                                         live,
-                                        options::letsGoStale,
-                                        stopping ->
-                                                planning.apply(precautions.alsoAvoiding(Shortcut.RECOMPUTE), stopping))
+                                        view -> !plan.work().isEmpty() && options.letsGoStale(view),
+                                        stopping -> planning.apply(Optional.of(stopping)))
                                 .orElse(plan),
                         firstFreeNumber);
             }

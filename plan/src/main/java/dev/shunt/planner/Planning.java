@@ -26,6 +26,7 @@ import dev.shunt.planner.reuse.LiveRankings;
 import dev.shunt.planner.reuse.LiveState;
 import dev.shunt.planner.reuse.Neighbours;
 import dev.shunt.planner.reuse.Placer;
+import dev.shunt.planner.reuse.Shortcut;
 import dev.shunt.planner.reuse.Transition;
 import dev.shunt.planner.tables.BaseTables;
 import dev.shunt.planner.tables.RefitPlanning;
@@ -78,7 +79,10 @@ final class Planning {
     private final boolean designsAll;
     private int nextNumber;
 
-    /** The {@code stopping} views are to be frozen, so their old state is neither patched nor retained. */
+    /**
+     * @param rebuild present on the way to a rebuild, which compares no new formula with the old. Its views are to be frozen, so their old
+     *     state is neither patched nor retained
+     */
     Planning(
             GraphVersion live,
             List<SourceFile> liveSources,
@@ -88,15 +92,14 @@ final class Planning {
             PlanOptions options,
             Precautions precautions,
             Set<Identity> storedAnew,
-            Set<String> stopping,
+            Optional<Set<String>> rebuild,
             int firstFreeNumber) {
-        this.stopping = stopping;
+        this.stopping = rebuild.orElse(Set.of());
         this.featureLevel = normalizer.featureLevel();
-        this.precautions = precautions;
+        this.precautions = rebuild.isPresent() ? precautions.alsoAvoiding(Shortcut.RECOMPUTE) : precautions;
         this.live = live;
         this.storedAnew = storedAnew;
         this.designsAll = options.fullRefresh()
-                || !stopping.isEmpty()
                 || !storedAnew.isEmpty()
                 || !precautions.withoutForksOf(Set.of()).equals(Precautions.NONE);
         this.nextNumber = firstFreeNumber;
@@ -193,7 +196,8 @@ final class Planning {
 
     /** Lays out the changed views, and again with their neighbours, until those have no more. */
     private Designed design(LiveState state, Reach reach) {
-        Set<String> reached = designsAll ? reach.all() : reach.changed();
+        Set<String> reached = new HashSet<>(designsAll ? reach.all() : reach.changed());
+        reached.addAll(stopping);
         var blueprint = new Blueprint(
                 state,
                 changes(),
@@ -218,8 +222,11 @@ final class Planning {
             } else if (next.isPresent()) {
                 blueprint = next.get();
             } else {
-                boolean mayBeReread =
-                        !designsAll && round == 1 && neighbours.keepsAll() && reach.editsSomeAndDropsNone();
+                boolean mayBeReread = !designsAll
+                        && stopping.isEmpty()
+                        && round == 1
+                        && neighbours.keepsAll()
+                        && reach.editsSomeAndDropsNone();
                 return new Designed(blueprint, readings, reached, mayBeReread);
             }
         }

@@ -49,6 +49,9 @@ final class StepsByView {
         for (String name : next.views().keySet()) {
             List<BuildStep> own = worthTelling(steps.getOrDefault(name, List.of()));
             boolean wasThere = live.catalog().relations().containsKey(name);
+            if (own.isEmpty() && definition(live, name).equals(definition(next, name))) {
+                continue;
+            }
             var change = new Classifier.Change(
                     name,
                     definition(live, name),

@@ -199,6 +199,10 @@ final class CopyPlacer {
         return !edge.fill() && rows.filter(reuse::owesRows).isPresent();
     }
 
+    boolean replacesAny() {
+        return mayReplace && !replaced.isEmpty();
+    }
+
     boolean isReplaced(StoreId store) {
         return mayReplace && live.familyOf(store).filter(replaced::contains).isPresent();
     }

@@ -22,6 +22,7 @@ import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.ForeignKey;
 import dev.shunt.planner.wiring.Input;
 import dev.shunt.planner.wiring.Lifting;
+import dev.shunt.planner.wiring.Lowering;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.StoredCopies;
 import java.util.ArrayList;
@@ -73,6 +74,8 @@ public final class LiveState implements Precedent {
     private Set<StoreId> feeding;
     private Set<StoreId> rootsOfLookups;
     private LiveRoots roots;
+    private List<Label> labelsInUse;
+    private Optional<Lowering> lowered = Optional.empty();
 
     public LiveState(Catalog catalog, Dataflow dataflow, List<Label> all) {
         this.catalog = catalog;
@@ -119,6 +122,18 @@ public final class LiveState implements Precedent {
                     .forEach(input -> byInput.computeIfAbsent(input, _ -> new ArrayList<>())
                             .add(store));
         }
+    }
+
+    /** Does at once what most plans would ask for, and lowers the live stores, so that a plan need lower only those that it changes. */
+    public LiveState prepared() {
+        lowered = Optional.of(Lowering.of(copies.stored()));
+        roots();
+        labelsInUse();
+        return this;
+    }
+
+    Optional<Lowering> lowered() {
+        return lowered;
     }
 
     @Override
@@ -269,9 +284,12 @@ public final class LiveState implements Precedent {
     }
 
     public List<Label> labelsInUse() {
-        return labels.values().stream()
-                .flatMap(label -> label.within(inUse, store(label)).stream())
-                .toList();
+        if (labelsInUse == null) {
+            labelsInUse = labels.values().stream()
+                    .flatMap(label -> label.within(inUse, store(label)).stream())
+                    .toList();
+        }
+        return labelsInUse;
     }
 
     /** With the tables, and each after those that it reads. */

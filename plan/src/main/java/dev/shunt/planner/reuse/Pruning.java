@@ -59,10 +59,7 @@ public final class Pruning {
     public Dataflow dataflow() {
         kept.forEach(part -> calls.admit(circuit.edgesInto(part)));
         calls.dropTheRest();
-        return new Lowering(circuit, kept, () -> {
-                    throw new IllegalStateException("A live version has no fill");
-                })
-                .dataflow();
+        return Lowering.of(circuit, kept).dataflow();
     }
 
     public List<Label> labels() {

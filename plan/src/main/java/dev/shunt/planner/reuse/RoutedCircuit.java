@@ -53,7 +53,7 @@ final class RoutedCircuit {
             Part part = open.remove();
             if (done.add(part)) {
                 routed.connect(part, edgesInto(part));
-                open.addAll(routed.readBy(routed.edgesInto(part)));
+                open.addAll(routed.feedersOf(part));
             }
             if (open.isEmpty()) {
                 copies.takeWidened().stream()
@@ -75,12 +75,15 @@ final class RoutedCircuit {
             return route(plain.edgesInto(part), store, Set.of());
         }
         List<Edge> before = live.copies().stored().edgesInto(part);
-        Set<StoreId> read =
-                before.stream().flatMap(edge -> edge.input().stores().stream()).collect(Collectors.toSet());
         boolean stays = !plain.has(part)
                 || (plain.edgesInto(part).equals(live.circuit().edgesInto(part))
-                        && read.stream().noneMatch(copies::isReplaced));
-        return stays ? before : route(plain.edgesInto(part), store, read);
+                        && !(copies.replacesAny()
+                                && storesReadBy(before).stream().anyMatch(copies::isReplaced)));
+        return stays ? before : route(plain.edgesInto(part), store, storesReadBy(before));
+    }
+
+    private static Set<StoreId> storesReadBy(List<Edge> edges) {
+        return edges.stream().flatMap(edge -> edge.input().stores().stream()).collect(Collectors.toSet());
     }
 
     private List<Edge> route(List<Edge> edges, StoreId store, Set<StoreId> accustomed) {

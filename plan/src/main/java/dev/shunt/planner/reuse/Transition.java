@@ -60,8 +60,10 @@ public final class Transition {
     private final Map<StoreId, String> viewsOfCopies = new HashMap<>();
 
     private final Set<String> edited;
-    private final StoredCopies lifted;
     private final Dataflow during;
+
+    /** Null until it is asked for. */
+    private StoredCopies lifted;
 
     /** {@code readers} has each table and view after those that it reads. */
     Transition(
@@ -114,8 +116,7 @@ public final class Transition {
         }
         retainsCalls = !UsedCalls.by(readers.values(), used, stored).includes(calls);
         calls.dropTheRest();
-        after = new Lowering(stored, kept, reuse::nextNumber);
-        lifted = new StoredCopies(Lifting.lift(after.dataflow()));
+        after = new Lowering(stored, kept, reuse::nextNumber, 0, live.lowered());
 
         Circuit plain = reuse.circuit().copy();
         reuse.steps().forEach((part, step) -> plain.connect(part, step.during()));
@@ -136,7 +137,13 @@ public final class Transition {
         live.circuit().stores().forEach(limits::admit);
         steps.forEach(step -> limits.admit(step.during()));
         limits.applyTo(meanwhile.circuit());
-        during = new Lowering(meanwhile.circuit(), running, reuse::nextNumber, featureLevel).dataflow();
+        during = new Lowering(
+                        meanwhile.circuit(),
+                        running,
+                        reuse::nextNumber,
+                        featureLevel,
+                        live.lowered().or(() -> Optional.of(after)))
+                .dataflow();
     }
 
     static Set<Part> rootsOf(Map<String, List<Edge>> readers, Collection<StoreId> checks, Circuit circuit) {
@@ -324,7 +331,13 @@ public final class Transition {
     /** Whether a live view is computed after the swap from the same state, in the same way. */
     public boolean readsAlike(String view) {
         List<Edge> before = reuse.live().edgesOf(view);
-        return before.size() == readers.get(view).size() && before.equals(lifted.withoutCopies(flows(view)));
+        if (before.size() != readers.get(view).size()) {
+            return false;
+        }
+        if (lifted == null) {
+            lifted = new StoredCopies(Lifting.lift(after.dataflow()));
+        }
+        return before.equals(lifted.withoutCopies(flows(view)));
     }
 
     /** Whether a live view still reads each store that its rows came from, or a fork of it, if only through new indexes. */

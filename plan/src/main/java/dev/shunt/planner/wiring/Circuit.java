@@ -25,18 +25,32 @@ public final class Circuit {
         var copy = new Circuit();
         copy.stores.putAll(stores);
         copy.edges.putAll(edges);
+        copy.feeders.putAll(feeders);
         return copy;
     }
 
     public void put(Store store) {
-        if (stores.put(store.id(), store) != null) {
+        Store before = stores.put(store.id(), store);
+        if (before != null && !isReadAlike(before, store)) {
             feeders.clear();
         }
     }
 
+    private static boolean isReadAlike(Store one, Store other) {
+        return one instanceof Store.Groups groups
+                ? other instanceof Store.Groups others
+                        && groups.keyWidth() == others.keyWidth()
+                        && !groups.accumulators().isEmpty()
+                        && !others.accumulators().isEmpty()
+                        && Part.first(groups).equals(Part.first(others))
+                : !(other instanceof Store.Groups);
+    }
+
+    @SuppressWarnings("ReferenceEquality") // Comparing edges would cost what is saved.
     public void connect(Part part, List<Edge> inputs) {
-        edges.put(part, inputs);
-        feeders.remove(part);
+        if (edges.put(part, inputs) != inputs) {
+            feeders.remove(part);
+        }
     }
 
     public Collection<Store> stores() {
@@ -89,12 +103,17 @@ public final class Circuit {
         return seen.contains(store);
     }
 
+    /** What the part's own edges read. */
+    public List<Part> feedersOf(Part part) {
+        return feeders.computeIfAbsent(part, fed -> List.copyOf(readBy(edgesInto(fed))));
+    }
+
     /** The given parts, and all that is needed to keep them fresh. */
     public Set<Part> upstreamOf(Collection<Part> roots) {
         var found = new LinkedHashSet<>(roots);
         var open = new ArrayDeque<>(found);
         while (!open.isEmpty()) {
-            for (Part part : feeders.computeIfAbsent(open.remove(), fed -> List.copyOf(readBy(edgesInto(fed))))) {
+            for (Part part : feedersOf(open.remove())) {
                 if (found.add(part)) {
                     open.add(part);
                 }

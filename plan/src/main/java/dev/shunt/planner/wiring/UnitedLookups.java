@@ -30,7 +30,6 @@ final class UnitedLookups {
     static final int MOST_LOOKUPS = 200;
 
     private final Circuit circuit;
-    private final List<Part> parts;
     private final Map<StoreId, List<Edge>> inputs = new HashMap<>();
     private final Map<StoreId, Set<StoreId>> unfinished = new HashMap<>();
 
@@ -41,16 +40,19 @@ final class UnitedLookups {
     UnitedLookups(Circuit circuit, List<Part> parts, boolean mayFollow) {
         this.mayFollow = mayFollow;
         this.circuit = circuit;
-        this.parts = parts;
         parts.forEach(part ->
                 inputs.computeIfAbsent(part.store(), _ -> new ArrayList<>()).addAll(circuit.edgesInto(part)));
     }
 
-    Map<Part, List<Edge>> edges() {
+    /** For these of the parts, which must be all that have a fill or share a store with one of them. */
+    Map<Part, List<Edge>> edges(List<Part> wanted) {
         var passes = new HashMap<Pass, List<Edge>>();
-        for (Part part : parts) {
+        var passesOfEdges = new ArrayDeque<Optional<Pass>>();
+        for (Part part : wanted) {
             for (Edge edge : circuit.edgesInto(part)) {
-                passOf(part, edge)
+                passesOfEdges.add(passOf(part, edge));
+                passesOfEdges
+                        .getLast()
                         .ifPresent(pass -> passes.computeIfAbsent(pass, _ -> new ArrayList<>())
                                 .add(edge));
             }
@@ -59,11 +61,12 @@ final class UnitedLookups {
         passes.forEach(
                 (pass, edges) -> united.put(pass, new ArrayDeque<>(fit(edges) ? LookupTree.united(edges) : edges)));
         var result = new HashMap<Part, List<Edge>>();
-        for (Part part : parts) {
+        for (Part part : wanted) {
             result.put(
                     part,
                     circuit.edgesInto(part).stream()
-                            .map(edge -> passOf(part, edge)
+                            .map(edge -> passesOfEdges
+                                    .remove()
                                     .map(pass -> united.get(pass).remove())
                                     .orElse(edge))
                             .toList());
