@@ -28,6 +28,7 @@ public final class SlowNodes {
     private static final Logger LOG = LoggerFactory.getLogger(SlowNodes.class);
 
     private static final int TIMES_THE_OTHERS = 5;
+    private static final int TIMES_FOR_A_FAR_LINK = 3;
     private static final int TIMES_THE_ARITHMETIC = 2;
 
     /** When all nodes get busy at once, their canaries show it up to this far apart. */
@@ -41,9 +42,6 @@ public final class SlowNodes {
 
     /** Neighbours take a virtual machine's processors, and backfills its disk, in bursts that cost less than moving its shards twice. */
     private static final Duration CONFIRMATION_IF_MILD = Duration.ofSeconds(5);
-
-    /** No epoch waits for a flush, and a checkpoint can wait for so long. One flush of a busy cloud volume can take seconds. */
-    private static final Duration A_MOMENT_OF_A_DISK = Duration.ofSeconds(4);
 
     private static final BackOff PROBATION = new BackOff(Duration.ofSeconds(10), Duration.ofMinutes(5));
     private static final Duration FORGOTTEN_AFTER = Duration.ofMinutes(15);
@@ -63,10 +61,7 @@ public final class SlowNodes {
         Duration slowSince = Duration.ZERO;
         Duration probation = PROBATION.first();
         boolean canHandOver;
-        Optional<Duration> stuckSince = Optional.empty();
-
-        /** Whether its disk is slow, and has not been seen to stay so. */
-        boolean mayPass;
+        boolean hasAFarLink;
 
         boolean wasLastFarQuickerThan(Latencies other) {
             return lastRoundTripMicros
@@ -108,19 +103,22 @@ public final class SlowNodes {
         return histories.containsKey(node) && histories.get(node).suspectSince.isPresent();
     }
 
-    /** Whether a slow node is still quick enough to save its shards for their next leaders. */
+    /** Whether a slow node's canaries still take so little that it can be waited for. */
     public boolean canHandOver(NodeId node) {
         return slow.containsKey(node) && histories.get(node).canHandOver;
     }
 
-    /** Whether a slow node's disk may be well again before moving its shards could pay. */
-    public boolean mayPass(NodeId node) {
-        return slow.containsKey(node) && histories.get(node).mayPass;
-    }
-
-    /** Whether a slow node has been unable to {@linkplain #canHandOver hand over} for more than a moment. */
-    public boolean isStuck(NodeId node, Duration now) {
-        return slow.containsKey(node) && hasLasted(histories.get(node).stuckSince, A_MOMENT_OF_A_DISK, now);
+    /**
+     * What to blame if epochs wait. That takes less than to count as slow where a link is concerned, as no node's work shows the time on it.
+     */
+    public Map<NodeId, Resource> pointTo() {
+        var suspects = new HashMap<>(slow);
+        histories.forEach((node, history) -> {
+            if (history.hasAFarLink) {
+                suspects.putIfAbsent(node, Resource.NETWORK);
+            }
+        });
+        return suspects;
     }
 
     /** Whether a report could change a verdict, and so is worth a {@link #review} at once. */
@@ -144,7 +142,6 @@ public final class SlowNodes {
         if (!histories.containsKey(node)) {
             histories.put(node, new History());
             slowIn.ifPresent(resource -> mark(node, resource, askedAt));
-            histories.get(node).mayPass = false;
         }
         histories.get(node).askedAt = askedAt;
         histories.get(node).lastRoundTripMicros = lastRoundTripMicros;
@@ -164,7 +161,7 @@ public final class SlowNodes {
         });
         for (NodeId node : up.keySet()) {
             if (slow.containsKey(node)) {
-                judgeHowSlow(node, up.get(node), others(node, up), now);
+                histories.get(node).canHandOver = canHandOver(slow.get(node), up.get(node), others(node, up));
                 reviewSlow(node, firstOver(0.5, up.get(node), others(node, up)).isEmpty(), up.keySet(), now);
             } else {
                 reviewWell(node, up.get(node), peaks, now);
@@ -179,6 +176,10 @@ public final class SlowNodes {
         history.suspectSince = worst.map(_ -> history.suspectSince.orElse(now));
         history.canHandOver =
                 worst.filter(resource -> canHandOver(resource, own, others)).isPresent();
+        history.hasAFarLink = !others.isEmpty()
+                && hasLongRoundTrips(own)
+                && own.networkMicros() > TIMES_FOR_A_FAR_LINK * usualMicros(Resource.NETWORK, others)
+                && own.throughput().bytesPerSecond() < leastNormalRate(others);
         boolean mild = worst.filter(resource -> isMild(resource, own, others)).isPresent();
         Duration confirmation = mild ? CONFIRMATION_IF_MILD : CONFIRMATION;
         boolean cannotWait = node.equals(coordinator)
@@ -207,18 +208,6 @@ public final class SlowNodes {
         }
     }
 
-    private void judgeHowSlow(NodeId node, Latencies own, List<Latencies> others, Duration now) {
-        History history = histories.get(node);
-        history.canHandOver = canHandOver(slow.get(node), own, others);
-        history.stuckSince = history.canHandOver ? Optional.empty() : Optional.of(history.stuckSince.orElse(now));
-        boolean hasLasted = hasLasted(Optional.of(history.slowSince), A_MOMENT_OF_A_DISK, now);
-        if (firstOver(1, own, others)
-                .filter(resource -> resource != Resource.DISK || hasLasted)
-                .isPresent()) {
-            history.mayPass = false;
-        }
-    }
-
     private void reviewSlow(NodeId node, boolean well, Set<NodeId> up, Duration now) {
         History history = histories.get(node);
         history.wellSince = well ? Optional.of(history.wellSince.orElse(now)) : Optional.empty();
@@ -238,8 +227,6 @@ public final class SlowNodes {
         history.suspectSince = Optional.empty();
         history.wellSince = Optional.empty();
         history.slowSince = now;
-        history.stuckSince = Optional.empty();
-        history.mayPass = resource == Resource.DISK;
         slow.put(node, resource);
     }
 

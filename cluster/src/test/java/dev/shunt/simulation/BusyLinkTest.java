@@ -166,6 +166,14 @@ class BusyLinkTest implements Observer {
 
         cluster.network.cap(follower, megabits * MEGABIT);
         rehearsal.world.runFor(ofSeconds(5));
+        if (cluster.state().generation().leaders().contains(follower)) {
+            // It keeps them until an epoch stands still, or it has handed them over.
+            assertThat(rehearsal.await(cluster.operator.status()).nodes())
+                    .anyMatch(node ->
+                            node.node() == follower.number() && node.slow().isPresent());
+            rehearsal.world.runFor(ofSeconds(2));
+            assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
+        }
 
         assertThat(cluster.state().generation().leaders()).doesNotContain(follower);
         assertThat(calledSlow).isSubsetOf(follower);

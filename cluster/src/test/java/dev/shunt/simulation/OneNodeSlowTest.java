@@ -53,7 +53,14 @@ class OneNodeSlowTest {
         NodeId victim = coordinator ? leader : rehearsal.shardLeaderOtherThan(leader);
 
         slowFor(LONG_ENOUGH, slowness, cluster, victim);
+        Replays replays = Replays.from(cluster);
         rehearsal.world.runFor(Rehearsal.FRESHNESS);
+        if (cluster.state().generation().leaders().contains(victim)) {
+            // Epochs still end, and the handover's checkpoints go through that link.
+            assertThat(slowness).isEqualTo(Slowness.NETWORK);
+            rehearsal.world.runFor(ofSeconds(3));
+            assertThat(replays.count()).isZero();
+        }
         long generation = cluster.state().generation().number();
         assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
         assertThat(cluster.log.leader().orElseThrow()).isNotEqualTo(victim);
@@ -92,7 +99,8 @@ class OneNodeSlowTest {
 
     @Test
     @ExpectedToFail(
-            value = "A node whose network is under five times slower keeps its shards, and every epoch waits for it",
+            value =
+                    "A far link is found only once an epoch stands still, which is too late where epochs take 3 s anyway",
             withExceptions = BrokenPromise.class)
     void writesAppearInTimeBesideANodeWhoseRoundTripsAreFourTimesSlower() {
         Rehearsal rehearsal = rehearse(3);
@@ -132,7 +140,13 @@ class OneNodeSlowTest {
                     Duration.ofMillis(at),
                     () -> cluster.member(victim).process().collectGarbage(Duration.ofMillis(pauseMillis)));
         }
+        Replays replays = Replays.from(cluster);
         rehearsal.world.runFor(ofSeconds(slow ? 6 : 30));
+        if (slow && cluster.state().generation().leaders().contains(victim)) {
+            // Epochs still end, so it hands over.
+            rehearsal.world.runFor(ofSeconds(5));
+            assertThat(replays.count()).isZero();
+        }
 
         assertThat(cluster.state().generation().leaders().contains(victim)).isNotEqualTo(slow);
         assertThat(cluster.state().generation().number()).isEqualTo(slow ? generation + 1 : generation);

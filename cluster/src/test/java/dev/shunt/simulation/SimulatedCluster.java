@@ -91,6 +91,9 @@ final class SimulatedCluster implements Observer {
 
     private final SortedMap<NodeId, SimulatedDisk> disks = new TreeMap<>();
     private final SortedMap<NodeId, Member> members = new TreeMap<>();
+    /** What nodes report while no canaries run. */
+    final Map<NodeId, Latencies> canaryTimes = new HashMap<>();
+
     private final Map<NodeProcess, Canaries> canaries = new HashMap<>();
     private final boolean loads;
     private boolean hasCanaries;
@@ -306,7 +309,9 @@ final class SimulatedCluster implements Observer {
         return new SpeedGauge() {
             @Override
             public Latencies read(Optional<Resource> slowIn) {
-                return hasCanaries ? canaries.get(process).read(slowIn) : Latencies.NONE;
+                return hasCanaries
+                        ? canaries.get(process).read(slowIn)
+                        : canaryTimes.getOrDefault(process.node(), Latencies.NONE);
             }
 
             @Override

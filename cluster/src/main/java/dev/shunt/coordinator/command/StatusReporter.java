@@ -226,7 +226,8 @@ final class StatusReporter {
                 assigned.size(),
                 Math.max(behind, roster.lacksFiles(node) ? 1 : 0),
                 roster.slowIn(node)
-                        .or(() -> Optional.of(Resource.DISK).filter(_ -> generations.avoidsDiskOf(node)))
+                        .or(() -> Optional.of(Resource.DISK)
+                                .filter(_ -> generations.avoidsDiskOf(node) || roster.isSlowOnlyAtWork(node)))
                         .filter(_ -> roster.reports().containsKey(node))
                         .map(Resource::toString),
                 Optional.ofNullable(roster.reports().get(node))

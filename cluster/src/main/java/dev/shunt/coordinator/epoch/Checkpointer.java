@@ -119,9 +119,15 @@ final class Checkpointer {
 
     /** How long the next may be expected to take, judging by the last. */
     Duration timeToSave() {
-        return holdEverything()
-                ? Duration.ZERO
-                : Collections.max(List.of(lastSave, saving ? term.loop().since(cutAt) : Duration.ZERO));
+        return holdEverything() ? Duration.ZERO : Collections.max(List.of(lastSave, savingFor()));
+    }
+
+    void tellRosterWhatSavesTake() {
+        roster.savesTake(lastSave, savingFor());
+    }
+
+    private Duration savingFor() {
+        return saving ? term.loop().since(cutAt) : Duration.ZERO;
     }
 
     /** A swap needs the next checkpoint, which could not be cut during an epoch that started before this one is recorded. */

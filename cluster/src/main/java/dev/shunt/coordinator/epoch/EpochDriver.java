@@ -30,13 +30,15 @@ import dev.shunt.protocol.Interim;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.EpochReport;
+import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -93,6 +95,12 @@ final class EpochDriver {
     private boolean busy = true;
     private boolean started;
     private boolean caughtUp;
+
+    /** Whether the last to start has only such work as those before it had, so that its pages should be cached. */
+    private boolean epochIsUsual;
+
+    /** The time that a checkpoint's cut has taken since the last epoch ended. It waits for all leaders too. */
+    private Duration lastCut = Duration.ZERO;
 
     /** The held migrations that the last epoch could serve. */
     private List<Long> served = List.of();
@@ -192,24 +200,38 @@ final class EpochDriver {
     }
 
     /** The nodes tell with each probe what the running epoch has cost them. */
-    private EpochCost costSoFar(Duration took) {
-        return EpochCost.of(
-                took,
-                workers.nodes().stream()
-                        .map(roster.reports()::get)
-                        .filter(Objects::nonNull)
-                        .map(ToWorker.Report::work)
-                        .filter(work -> work.map(some -> some.epoch().equals(epoch))
-                                .orElse(term.shape().featureLevel() < EpochWork.LEVEL))
-                        .toList());
+    private void reviewRunningEpoch(Duration took) {
+        var work = new TreeMap<NodeId, Optional<EpochWork>>();
+        var told = new ArrayList<Optional<EpochWork>>();
+        for (NodeId node : workers.nodes()) {
+            Optional<ToWorker.Report> report =
+                    Optional.ofNullable(roster.reports().get(node));
+            Optional<EpochWork> own = report.flatMap(ToWorker.Report::work)
+                    .filter(some -> some.epoch().equals(epoch));
+            work.put(node, own);
+            if (own.isPresent() || (report.isPresent() && term.shape().featureLevel() < EpochWork.LEVEL)) {
+                told.add(own);
+            }
+        }
+        EpochCost cost = EpochCost.of(took, told);
+        window.epochHasCost(cost);
+        failures.epochHasCost(cost);
+        roster.epochRuns(lastCut.plus(took), work, epochIsUsual);
+    }
+
+    private Map<NodeId, Optional<EpochWork>> workIn(List<EpochReport> reports) {
+        List<NodeId> nodes = workers.nodes();
+        var work = new TreeMap<NodeId, Optional<EpochWork>>();
+        for (int node = 0; node < nodes.size(); node++) {
+            work.put(nodes.get(node), reports.get(node).work());
+        }
+        return work;
     }
 
     void review(boolean urgent) {
         checkpoints.tellWindowWhetherAnyIsPossible();
-        epochStartedAt.map(at -> costSoFar(term.loop().since(at))).ifPresent(cost -> {
-            window.epochHasCost(cost);
-            failures.epochHasCost(cost);
-        });
+        checkpoints.tellRosterWhatSavesTake();
+        epochStartedAt.map(term.loop()::since).ifPresent(this::reviewRunningEpoch);
         if (caughtUp) {
             loadFeed.review(point);
         }
@@ -272,7 +294,12 @@ final class EpochDriver {
         } else {
             busy = true;
             stamper.cut();
-            checkpoints.cut(epoch, point, () -> busy = false, rounds.checkpointCut());
+            Duration now = term.loop().now();
+            Runnable resume = () -> {
+                busy = false;
+                lastCut = term.loop().since(now);
+            };
+            checkpoints.cut(epoch, point, resume, rounds.checkpointCut());
         }
     }
 
@@ -391,11 +418,13 @@ final class EpochDriver {
         Optional<Supplier<byte[]>> dataflow =
                 unsent || !twins.equals(work.twins()) ? Optional.of(dataflows.send(work.dataflow())) : Optional.empty();
         window.epochStarted(work.writes().end(), dataflow.isPresent());
+        WriteWindow.Forecast forecast = forecastOf(work.writes());
+        epochIsUsual = caughtUp && dataflow.isEmpty() && !work.writes().includesLoad() && !forecast.isUntried();
         Optional<Duration> allowance = failures.epochStarted(
                 point,
                 work.writes(),
                 missing.stream().map(MigrationBuild::migration).toList(),
-                forecastOf(work.writes()),
+                forecast,
                 !caughtUp);
         unsent = false;
         twins = work.twins();
@@ -405,6 +434,12 @@ final class EpochDriver {
             EpochCost cost =
                     EpochCost.of(took, reports.stream().map(EpochReport::work).toList());
             epochStartedAt = Optional.empty();
+            roster.epochEnded(
+                    lastCut.plus(took),
+                    workIn(reports),
+                    epochIsUsual,
+                    work.writes().rows() > 0);
+            lastCut = Duration.ZERO;
             failures.epochHasCost(cost);
             if (reports.getFirst().aborted().isPresent()) {
                 LOG.info(

@@ -179,13 +179,6 @@ public final class Generations {
                         && !(node.equals(term.transport().self()) && lead.hasSuccessor()));
     }
 
-    /** An epoch does wait for a disk if it has to read from it, or to spill. */
-    private boolean mustLoseItsShards(NodeId node) {
-        return roster.mustLoseItsShards(node)
-                || (roster.isTooSlowToHandOver(node)
-                        && pace.window().isStalled(term.loop().now()));
-    }
-
     private boolean canDoWithout(NodeId node) {
         return choice.forANewGeneration()
                 .filter(leaders -> !leaders.contains(node))
@@ -228,7 +221,7 @@ public final class Generations {
         fullDisks.review();
         catchUps.review();
         running.flatMap(driver -> driver.workers().trouble()).ifPresent(this::abandon);
-        running.flatMap(driver -> choice.slowAmong(leadersOf(driver), this::mustLoseItsShards))
+        running.flatMap(driver -> choice.slowAmong(leadersOf(driver), roster::stopsTheRest))
                 .ifPresent(node -> abandon(node + " is slow"));
         running.flatMap(_ -> coldNodes.stalling()).ifPresent(node -> abandon(node + " does not keep the pace"));
         running.ifPresent(this::reviewHandover);
@@ -304,11 +297,14 @@ public final class Generations {
                                 || (node.equals(term.transport().self()) && lead.hasSuccessor())))) {
             return Optional.of(LONGEST_PAUSE);
         }
-        if (choice.slowAmong(leaders, roster::shouldGiveUpItsShards).isPresent() || coldNodes.anyGivesBack()) {
-            return Optional.of(PAUSE_FOR_A_SLOW_NODE);
-        }
         Duration waited = term.loop().since(evenAt);
-        return Optional.of(Collections.min(List.of(SHORT_PAUSE.plus(waited.dividedBy(5)), LONGEST_PAUSE)))
+        Duration savedUp = Collections.min(List.of(SHORT_PAUSE.plus(waited.dividedBy(5)), LONGEST_PAUSE));
+        if (choice.slowAmong(leaders, roster::shouldGiveUpItsShards).isPresent()
+                || coldNodes.anyGivesBack()
+                || lead.wantsAHandover()) {
+            return Optional.of(Collections.max(List.of(PAUSE_FOR_A_SLOW_NODE, savedUp)));
+        }
+        return Optional.of(savedUp)
                 .filter(_ -> canImprove && !coldNodes.mostAreWarmingUp())
                 .filter(_ -> driver.isNotBuilding() || waited.compareTo(SHORT_BUILD) > 0);
     }
@@ -361,6 +357,7 @@ public final class Generations {
         var driver = new EpochDriver(term, roster, workers, pace, failures, catchUps, from, scanMarks);
         haveLed.addAll(leaders);
         choice.generationStarts(leaders);
+        roster.generationStarts(leaders);
         running = Optional.of(driver);
         workers.record(
                 new Step.StartGeneration(workers.generation(), from.id()),

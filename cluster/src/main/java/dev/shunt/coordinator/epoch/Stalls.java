@@ -1,6 +1,7 @@
 package dev.shunt.coordinator.epoch;
 
 import dev.shunt.database.CommitPoint;
+import dev.shunt.health.Holdups;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -9,9 +10,6 @@ import java.util.List;
 
 /** Tells by the clock alone that a new write may not show in time, whatever the cause. It waits for the running epoch, and for its own. */
 final class Stalls {
-    /** Two such epochs still fit into the 10 s. */
-    private static final Duration LONGEST_EPOCH = Duration.ofMillis(4_500);
-
     /** For a backlog that many quick epochs work off. */
     private static final Duration LONGEST_LAG = Duration.ofSeconds(8);
 
@@ -42,7 +40,7 @@ final class Stalls {
 
     boolean isStalled(Duration now) {
         return !unseen.isEmpty()
-                && (Collections.max(List.of(lastWait, waitSoFar(now))).compareTo(LONGEST_EPOCH) >= 0
+                && (Collections.max(List.of(lastWait, waitSoFar(now))).compareTo(Holdups.LONGEST_EPOCH) >= 0
                         || now.minus(unseen.getFirst().at).compareTo(LONGEST_LAG) >= 0);
     }
 

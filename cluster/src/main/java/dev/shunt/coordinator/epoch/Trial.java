@@ -1,5 +1,6 @@
 package dev.shunt.coordinator.epoch;
 
+import dev.shunt.health.EpochTimes;
 import dev.shunt.protocol.EpochWork;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
@@ -15,9 +16,6 @@ import java.util.Optional;
  */
 final class Trial {
     private static final Duration WATCH = Duration.ofSeconds(15);
-
-    /** Nobody minds a node that takes no longer, however quick the others are. */
-    private static final Duration HARMLESS = Duration.ofMillis(750);
 
     /** The epoch before it, and the replay after it, must still fit into the 10 s. */
     private static final Duration STALL = Duration.ofSeconds(3);
@@ -144,7 +142,7 @@ final class Trial {
         Duration counted = seen.filter(before -> before.epoch().equals(own.epoch()))
                 .map(EpochWork::busy)
                 .orElse(Duration.ZERO);
-        Duration excused = Collections.max(List.of(HARMLESS, ofOthers.multipliedBy(2), counted));
+        Duration excused = Collections.max(List.of(EpochTimes.HARMLESS, ofOthers.multipliedBy(2), counted));
         if (own.busy().compareTo(excused) > 0) {
             waitedFor = waitedFor.plus(own.busy().minus(excused));
             stalls |= readsFromDisk && own.busy().compareTo(STALL) > 0;

@@ -2,6 +2,7 @@ package dev.shunt.coordinator.placement;
 
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
+import dev.shunt.health.Resource;
 import dev.shunt.topology.MembershipState;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
@@ -21,6 +22,9 @@ public final class LeadKeeper {
     /** The others go on calling a node silent for a moment after it is back. */
     private static final Duration LONGEST_OUT_OF_REACH = Duration.ofMillis(1_500);
 
+    /** A write needs several turns of the loop. While the arithmetic takes less, the shards can be saved before the lead moves. */
+    private static final Duration LONGEST_TURN = Duration.ofMillis(400);
+
     private final LeaderTerm term;
     private final Roster roster;
     private Optional<CompletableFuture<Void>> attempt = Optional.empty();
@@ -33,7 +37,7 @@ public final class LeadKeeper {
     }
 
     public void review() {
-        if (roster.isTooSlowToHandOver(term.transport().self())) {
+        if (cannotWaitForAHandover()) {
             handOver("slow");
         } else if (isOutOfReach() && term.loop().since(reachedAt).compareTo(LONGEST_OUT_OF_REACH) >= 0) {
             handOver("out of the others' reach");
@@ -41,6 +45,22 @@ public final class LeadKeeper {
         if (!isOutOfReach()) {
             reachedAt = term.loop().now();
         }
+    }
+
+    /** Every write waits for this node's link, its disk and its loop, so here the canaries are the work. */
+    private boolean cannotWaitForAHandover() {
+        NodeId self = term.transport().self();
+        boolean isOnlyCrowded = roster.slowIn(self).equals(Optional.of(Resource.PROCESSOR))
+                && Optional.ofNullable(roster.reports().get(self))
+                        .filter(report -> report.latencies().processorMicros() < LONGEST_TURN.toNanos() / 1_000)
+                        .isPresent();
+        return roster.isSlow(self) && (roster.standsStill() || (roster.isVerySlow(self) && !isOnlyCrowded));
+    }
+
+    /** Whether this node is so slow, or has been for so long, that a planned handover should take the lead away. */
+    public boolean wantsAHandover() {
+        NodeId self = term.transport().self();
+        return (roster.isVerySlow(self) || roster.slowFor(self).compareTo(Roster.PATIENCE) > 0) && hasSuccessor();
     }
 
     /**

@@ -1,5 +1,7 @@
 package dev.shunt.coordinator.term;
 
+import dev.shunt.health.EpochTimes;
+import dev.shunt.health.Holdups;
 import dev.shunt.health.LateReports;
 import dev.shunt.health.Latencies;
 import dev.shunt.health.Resource;
@@ -9,6 +11,7 @@ import dev.shunt.ledger.Generation;
 import dev.shunt.ledger.Journal;
 import dev.shunt.protocol.ClientWork;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.EpochWork;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Report;
@@ -46,7 +49,9 @@ public final class Roster {
     /** Longer than a restart or a long pause, after which copying everything would have been a waste. */
     public static final Duration PATIENCE = Duration.ofSeconds(60);
 
-    private static final Duration PATIENCE_WITH_A_HANDOVER = Duration.ofSeconds(10);
+    /** One flush of a busy cloud volume can take seconds. A checkpoint that takes longer holds writers, and is too slow for a handover. */
+    private static final Duration LONGEST_SAVE = Duration.ofSeconds(5);
+
     private static final Duration GRACE_IN_FAILOVER = Duration.ofMillis(200);
 
     /** The transport has called a peer silent by then. */
@@ -75,13 +80,18 @@ public final class Roster {
     /** Those whose silence has been logged. */
     private final Set<NodeId> missed = new HashSet<>();
 
+    private final Map<NodeId, Long> incarnations = new HashMap<>();
     private final Map<NodeId, Told> told = new HashMap<>();
     private final DiskReservations reservations = new DiskReservations();
     private final SlowNodes slow;
+    private final Holdups holdups = new Holdups();
     private final LateReports lateReports = new LateReports();
 
     private Duration nextComparison;
     private FileCopies files = FileCopies.NONE;
+    private boolean epochStandsStill;
+    private boolean saveStandsStill;
+    private boolean saveWasSlow;
 
     private record Told(long incarnation, long shapeVersion) {}
 
@@ -113,6 +123,11 @@ public final class Roster {
             nextComparison = term.loop().now();
         }
         boolean sameProcess = before != null && before.incarnation() == report.incarnation();
+        if (Optional.ofNullable(incarnations.put(node, report.incarnation()))
+                .filter(last -> last != report.incarnation())
+                .isPresent()) {
+            holdups.restarted(node);
+        }
         if (!sameProcess || report.checkpoint().equals(term.state().checkpoint().id())) {
             holdings.put(node, new Holdings(report.checkpoint(), report.held()));
         }
@@ -135,6 +150,7 @@ public final class Roster {
                 latencies.replaceAll((node, reported) -> lateReports.assumed(node, reported, lastAsked.get(node), now));
             }
             slow.review(latencies, now);
+            holdups.canariesPointTo(slow.pointTo());
         }
     }
 
@@ -242,23 +258,98 @@ public final class Roster {
         return slow.all().containsKey(node);
     }
 
-    /** Whether the node is so slow, or has been slow for so long, that nobody should wait for it to hand over its shards. */
-    public boolean isTooSlowToHandOver(NodeId node) {
-        return isSlow(node) && (!slow.canHandOver(node) || slowFor(node).compareTo(PATIENCE_WITH_A_HANDOVER) > 0);
+    /** Whether its canaries take so long that nobody should wait for it. */
+    public boolean isVerySlow(NodeId node) {
+        return isSlow(node) && !slow.canHandOver(node);
     }
 
-    /** Whether it is slow, and not only for a moment, as a disk may be. */
+    /**
+     * Whether it should lead nothing. A leader whose canaries are slow keeps its shards while neither epochs nor checkpoints wait for it, as that mostly passes
+     * before two moves could pay.
+     */
     public boolean shouldGiveUpItsShards(NodeId node) {
-        return isSlow(node) && !slow.mayPass(node);
+        return holdups.holdsUp(node)
+                || rests(node)
+                || (saveWasSlow && isVerySlow(node) && slowIn(node).equals(Optional.of(Resource.DISK)))
+                || (isSlow(node)
+                        && (slowFor(node).compareTo(PATIENCE) > 0
+                                || !term.state().generation().leaders().contains(node)));
     }
 
-    /** Whether its shards should move even if all must go back to a checkpoint for that. Epochs go on beside a slow disk. */
-    public boolean mustLoseItsShards(NodeId node) {
-        if (!slowIn(node).equals(Optional.of(Resource.DISK))) {
-            return isTooSlowToHandOver(node);
+    /** Whether an epoch or a checkpoint stands still for the node, so that its shards must move though all go back to a checkpoint. */
+    public boolean stopsTheRest(NodeId node) {
+        return holdups.stops(node) || (saveStandsStill && (isVerySlow(node) || shouldGiveUpItsShards(node)));
+    }
+
+    public boolean standsStill() {
+        return epochStandsStill || saveStandsStill;
+    }
+
+    /** Whether only the epochs tell against the node, and none of its canaries. */
+    public boolean isSlowOnlyAtWork(NodeId node) {
+        return holdups.isSlowOnlyAtWork(node, term.loop().now());
+    }
+
+    /** When half the nodes are out, one that rests is the better bet. */
+    private boolean rests(NodeId node) {
+        Duration now = term.loop().now();
+        return holdups.rests(node, now)
+                && 2
+                                * up.keySet().stream()
+                                        .filter(each -> isSlow(each) || holdups.rests(each, now))
+                                        .count()
+                        < up.size();
+    }
+
+    /**
+     * @param work for each leader, if it has told
+     * @param isUsual false if the epoch may need pages that no node has cached
+     */
+    public void epochRuns(Duration took, Map<NodeId, Optional<EpochWork>> work, boolean isUsual) {
+        epochStandsStill = holdups.standsStill(took);
+        if (epochStandsStill) {
+            holdups.epochStandsStill(timesOf(took, work, isUsual));
         }
-        return slow.isStuck(node, term.loop().now())
-                || (shouldGiveUpItsShards(node) && slowFor(node).compareTo(PATIENCE) > 0);
+    }
+
+    public void epochEnded(Duration took, Map<NodeId, Optional<EpochWork>> work, boolean isUsual, boolean hadWrites) {
+        epochStandsStill = false;
+        holdups.epochEnded(timesOf(took, work, isUsual), hadWrites);
+    }
+
+    /** @param running zero if no checkpoint is being saved */
+    public void savesTake(Duration last, Duration running) {
+        saveWasSlow = last.compareTo(EpochTimes.HARMLESS) > 0;
+        saveStandsStill = running.compareTo(LONGEST_SAVE) >= 0;
+    }
+
+    /** Call it before the log has the new generation. */
+    public void generationStarts(List<NodeId> leaders) {
+        var relieved = new TreeSet<>(term.state().generation().leaders());
+        leaders.forEach(relieved::remove);
+        holdups.generationStarts(relieved, this::isSlow, term.loop().now());
+        epochStandsStill = false;
+        saveStandsStill = false;
+    }
+
+    private EpochTimes timesOf(Duration took, Map<NodeId, Optional<EpochWork>> work, boolean isUsual) {
+        var leaders = new TreeMap<NodeId, EpochTimes.Leader>();
+        work.forEach((node, own) -> leaders.put(
+                node,
+                new EpochTimes.Leader(
+                        own.map(EpochWork::busy).orElse(Duration.ZERO),
+                        own.map(EpochWork::processor).orElse(Duration.ZERO),
+                        !isUsual || isReading(node))));
+        return new EpochTimes(took, leaders);
+    }
+
+    /** Whether it leads a shard that it has yet to bring into its memory. */
+    private boolean isReading(NodeId node) {
+        List<NodeId> leaders = term.state().generation().leaders();
+        return Optional.ofNullable(up.get(node)).flatMap(Report::warmth).stream()
+                .flatMap(warmth -> warmth.unread().stream())
+                .anyMatch(shard -> shard.number() < leaders.size()
+                        && leaders.get(shard.number()).equals(node));
     }
 
     public Optional<Resource> slowIn(NodeId node) {
@@ -289,9 +380,7 @@ public final class Roster {
         var leaders = new TreeMap<ShardId, NodeId>();
         for (NodeId node : usable()) {
             Report report = up.get(node);
-            if (report.readable().generation() == number
-                    && report.brokenGeneration() != number
-                    && !isTooSlowToHandOver(node)) {
+            if (report.readable().generation() == number && report.brokenGeneration() != number && !isVerySlow(node)) {
                 report.readable().shards().forEach(shard -> leaders.put(shard, node));
             }
         }
