@@ -2,10 +2,12 @@ package dev.shunt.upgrade;
 
 import static dev.shunt.testing.Eventually.eventually;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.admin.Json;
 import dev.shunt.admin.MembershipApi.UpgradeReply;
 import dev.shunt.admin.MigrationApi;
+import dev.shunt.admin.SourceStatus;
 import dev.shunt.change.TableChange;
 import dev.shunt.testing.LocalCluster;
 import dev.shunt.testing.Postgres;
@@ -66,7 +68,7 @@ class RollingUpgradeIT {
         try (var origin = Postgres.ofItsOwn();
                 var cluster = LocalCluster.start(ReleasedBuild.V0_5.launcher(), folder, 1)) {
             Path graph = cluster.graph(orders.formatted("INT"));
-            Files.writeString(graph.resolve("shunt.toml"), followingOrdersOf(origin));
+            Files.writeString(graph.resolve("shunt.toml"), followingOrdersOf(origin.freshUrl()));
             assertThat(run(ReleasedBuild.V0_5, cluster, "apply", graph.toString(), "--yes")
                             .exit())
                     .isZero();
@@ -85,6 +87,38 @@ class RollingUpgradeIT {
             }
             assertThat(cluster.shunt("upgrade", "--finish").exit()).isZero();
             cluster.apply(orders.formatted("TEXT"));
+        }
+    }
+
+    @Test
+    void noWriteActsOnAStoppedSourceWhileAnUpgradeIsHeld() throws IOException, SQLException {
+        String prune = "DELETE FROM notes WHERE id NOT IN (SELECT id FROM orders)";
+        try (var origin = Postgres.ofItsOwn();
+                var cluster = LocalCluster.start(ReleasedBuild.V0_6.launcher(), folder, 1)) {
+            String url = origin.freshUrl();
+            Path graph = cluster.graph(
+                    "CREATE TABLE orders (id INT PRIMARY KEY, ref SMALLINT); CREATE TABLE notes (id INT PRIMARY KEY);");
+            Files.writeString(graph.resolve("shunt.toml"), followingOrdersOf(url));
+            assertThat(run(ReleasedBuild.V0_6, cluster, "apply", graph.toString(), "--yes")
+                            .exit())
+                    .isZero();
+            eventually(() -> assertThat(rows(cluster, "TABLE orders")).containsExactly("1|7"));
+            assertThat(run(ReleasedBuild.V0_6, cluster, "upgrade", "--hold").exit())
+                    .isZero();
+            restart(cluster, 0, THIS_RELEASE);
+            execute(cluster, "INSERT INTO notes VALUES (1), (9)");
+            execute(cluster, prune);
+            execute(cluster, "INSERT INTO notes VALUES (2)");
+
+            try (Connection database = DriverManager.getConnection(url)) {
+                Postgres.execute(database, "INSERT INTO orders VALUES (2, 1000000)");
+            }
+            eventually(() -> assertThat(cluster.status().sources())
+                    .allMatch(source -> source.state() == SourceStatus.State.STOPPED));
+
+            assertThatThrownBy(() -> execute(cluster, prune))
+                    .hasMessageContaining("source db, which feeds \"orders\", has stopped");
+            assertThat(rows(cluster, "TABLE notes")).containsExactlyInAnyOrder("1", "2");
         }
     }
 
@@ -186,8 +220,7 @@ class RollingUpgradeIT {
                 .toList();
     }
 
-    private static String followingOrdersOf(Postgres origin) throws SQLException {
-        String url = origin.freshUrl();
+    private static String followingOrdersOf(String url) throws SQLException {
         try (Connection database = DriverManager.getConnection(url)) {
             Postgres.execute(database, """
                     CREATE TABLE orders (id INT PRIMARY KEY, ref INT); INSERT INTO orders VALUES (1, 7);

@@ -48,6 +48,7 @@ final class ClusterSnapshot implements Snapshot {
     private final Pins pins;
     private final Function<Collection<NodeId>, Predicate<NodeId>> patience;
     private final IntPredicate isRead;
+    private final Optional<StaleSources.Inquiry> inquiry;
     private final LongAdder scanned = new LongAdder();
     private final AtomicBoolean closed = new AtomicBoolean();
 
@@ -58,6 +59,18 @@ final class ClusterSnapshot implements Snapshot {
             LayoutCache.Version version,
             Pins pins,
             IntPredicate isRead) {
+        this(transport, frontier, version, pins, isRead, Optional.empty());
+    }
+
+    /** @param inquiry present if the frontier cannot name the stale tables */
+    ClusterSnapshot(
+            Transport transport,
+            ToCoordinator.Frontier frontier,
+            LayoutCache.Version version,
+            Pins pins,
+            IntPredicate isRead,
+            Optional<StaleSources.Inquiry> inquiry) {
+        this.inquiry = inquiry;
         this.isRead = isRead;
         this.transport = transport;
         this.version = version;
@@ -118,7 +131,9 @@ final class ClusterSnapshot implements Snapshot {
 
     @Override
     public List<StaleTable> staleTables() {
-        return frontier.staleTables().orElse(List.of());
+        return frontier.staleTables()
+                .or(() -> inquiry.map(asking -> asking.in(catalog())))
+                .orElse(List.of());
     }
 
     @Override

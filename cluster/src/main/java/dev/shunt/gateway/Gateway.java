@@ -6,6 +6,7 @@ import dev.shunt.admin.InspectionApi;
 import dev.shunt.admin.Json;
 import dev.shunt.admin.RecoveryApi;
 import dev.shunt.admin.Requests;
+import dev.shunt.admin.SourceStatus;
 import dev.shunt.admin.StatusApi;
 import dev.shunt.database.Changelog;
 import dev.shunt.database.CommitPoint;
@@ -66,6 +67,7 @@ public final class Gateway implements Database, Worker.Readers {
     private final BackupPoints backups;
     private final UserCache users;
     private final CommandSender commands;
+    private final StaleSources staleSources = new StaleSources(this::sourceStatus);
     private final Scratch scratch;
     private final Outages outages;
     private final Supplier<ClusterShape> shape;
@@ -358,14 +360,21 @@ public final class Gateway implements Database, Worker.Readers {
         }
     }
 
+    private List<SourceStatus> sourceStatus() {
+        return Json.read(commands.send(StatusApi.STATUS.name(), "{}"), StatusApi.Status.class)
+                .sources();
+    }
+
     private ClusterSnapshot pin(FindFrontier request) {
         Pins.Asking asking = pins.beginAsking();
         try {
             for (int tries = 1; ; tries++) {
+                Optional<StaleSources.Inquiry> inquiry =
+                        request.flush() && featureLevel() < 7 ? Optional.of(staleSources.inquiry()) : Optional.empty();
                 Frontier frontier = frontiers.find(request);
                 try {
                     LayoutCache.Version version = layouts.get(frontier.publication());
-                    return new ClusterSnapshot(transport, frontier, version, pins, _ -> true);
+                    return new ClusterSnapshot(transport, frontier, version, pins, _ -> true, inquiry);
                 } catch (SqlException failure) {
                     // A hold has ended between the two questions, and the next frontier will not name it.
                     if (failure.state() != SqlState.SERIALIZATION_FAILURE || tries == MOST_FRONTIERS) {
