@@ -1,7 +1,6 @@
 package dev.shunt.batch;
 
 import dev.shunt.value.vector.Vector;
-import java.util.Arrays;
 
 /** A column of longs as codes from 0 on, which take few bits and are in the order of a key. */
 final class BitField {
@@ -65,9 +64,9 @@ final class BitField {
     /** The values whose codes lie in some words, from a bit on. */
     Vector.Longs unpack(long[] words, int from, int until, int shift) {
         long mask = (1L << bits) - 1;
-        long[] values = Arrays.copyOfRange(words, from, until);
+        var values = new long[until - from];
         for (int row = 0; row < values.length; row++) {
-            values[row] = ((values[row] >>> shift & mask) - offset) ^ inverted;
+            values[row] = ((words[from + row] >>> shift & mask) - offset) ^ inverted;
         }
         return new Vector.Longs(column.form(), values, column.nulls() == null ? null : nullsAmong(values));
     }

@@ -9,6 +9,9 @@ import java.util.function.Consumer;
  * highest bits. Each bucket is then sorted, unpacked, added up and handed on while it is in the cache. See journal/bytes-of-a-backfill.md.
  */
 public final class LargeSort {
+    /** Fewer rows than these hold stay in the cache anyway, and packing them costs more than it saves. */
+    private static final int LEAST_BUFFERS = 2;
+
     private static final int DIGIT_BITS = 12;
     private static final int BELOW_DIGIT = Long.SIZE - 1 - DIGIT_BITS;
 
@@ -28,7 +31,7 @@ public final class LargeSort {
 
     /** Gives what {@link BatchShape#consolidate} would, in pieces, of which some may be empty. The rows must have all their columns. */
     public static void consolidate(BatchShape shape, WeightedBatch rows, Sizes sizes, Consumer<WeightedBatch> pieces) {
-        Optional<PackedRows> packed = rows.size() > sizes.scanRows() ? PackedRows.of(shape, rows) : Optional.empty();
+        Optional<PackedRows> packed = rows.size() > LEAST_BUFFERS * sizes.bufferRows() ? PackedRows.of(shape, rows) : Optional.empty();
         if (packed.isPresent()) {
             new LargeSort(shape, packed.get(), rows.size(), sizes).sortInto(pieces);
         } else {
@@ -67,7 +70,7 @@ public final class LargeSort {
         var window = new long[sizes.batchRows()];
         for (int from = 0; from < words.length; from += window.length) {
             int count = Math.min(window.length, words.length - from);
-            packed.packWords(from, from + count, window);
+            packed.packWords(from, from + count, window, BELOW_DIGIT);
             for (int row = 0; row < count; row++) {
                 rowsOfDigit[digitOf(window[row])]++;
             }
@@ -89,7 +92,7 @@ public final class LargeSort {
         var someRiders = new long[someWords.length];
         for (int from = 0; from < words.length; from += someWords.length) {
             int count = Math.min(someWords.length, words.length - from);
-            packed.packWords(from, from + count, someWords);
+            packed.packWords(from, from + count, someWords, 0);
             packed.packRiders(from, from + count, someRiders);
             for (int row = 0; row < count; row++) {
                 int place = places[bucketOfDigit[digitOf(someWords[row])]]++;

@@ -7,6 +7,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /**
  * Lays each row of a batch out in a <em>word</em> and a <em>rider</em>, which a {@link RadixSort} moves together. The word starts with the
@@ -123,20 +124,20 @@ final class PackedRows {
         return new Place(field, true, freeInRider);
     }
 
-    /** Fills an array, from its start, with the words of some rows. */
-    void packWords(int from, int until, long[] words) {
-        pack(from, until, words, false);
+    /** Fills an array, from its start, with the words of some rows. It may leave out the bits below one. */
+    void packWords(int from, int until, long[] words, int lowestBit) {
+        pack(from, until, words, place -> !place.inRider && place.shift + place.field.bits > lowestBit);
     }
 
     /** The same for their riders, of which the low halves count. */
     void packRiders(int from, int until, long[] riders) {
-        pack(from, until, riders, true);
+        pack(from, until, riders, Place::inRider);
     }
 
-    private void pack(int from, int until, long[] into, boolean riders) {
+    private void pack(int from, int until, long[] into, Predicate<Place> wanted) {
         Arrays.fill(into, 0, until - from, 0);
         for (Place place : places) {
-            if (place.inRider == riders) {
+            if (wanted.test(place)) {
                 place.field.pack(from, until, into, place.shift);
             }
         }

@@ -23,7 +23,7 @@ class LargeSortTest {
         for (int seed = 0; seed < SEEDS; seed++) {
             var random = new Random(seed);
             BatchShape shape = shape(random);
-            WeightedBatch rows = rows(shape, 9 + random.nextInt(seed % 50 == 0 ? 5_000 : 200), random);
+            WeightedBatch rows = rows(shape, 17 + random.nextInt(seed % 50 == 0 ? 5_000 : 200), random);
             var pieces = new ArrayList<Weighted>();
 
             LargeSort.consolidate(shape, rows, RandomSizes.tiny(seed), piece -> pieces.addAll(listOf(piece)));
