@@ -31,7 +31,8 @@ public final class LargeSort {
 
     /** Gives what {@link BatchShape#consolidate} would, in pieces, of which some may be empty. The rows must have all their columns. */
     public static void consolidate(BatchShape shape, WeightedBatch rows, Sizes sizes, Consumer<WeightedBatch> pieces) {
-        Optional<PackedRows> packed = rows.size() > LEAST_BUFFERS * sizes.bufferRows() ? PackedRows.of(shape, rows) : Optional.empty();
+        Optional<PackedRows> packed =
+                rows.size() > LEAST_BUFFERS * sizes.bufferRows() ? PackedRows.of(shape, rows) : Optional.empty();
         if (packed.isPresent()) {
             new LargeSort(shape, packed.get(), rows.size(), sizes).sortInto(pieces);
         } else {

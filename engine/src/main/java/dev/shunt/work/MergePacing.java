@@ -2,13 +2,14 @@ package dev.shunt.work;
 
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.BooleanSupplier;
 import java.util.function.LongConsumer;
 import java.util.function.LongSupplier;
 
 /**
- * Holds large merges back while a node computes a backfill. Someone waits for that, and its scans read a snapshot, which no merge speeds up.
+ * Holds large merges back from when a node computes a backfill until a checkpoint has saved that. Someone waits for both, and the scans read a snapshot, which no merge speeds up.
  * An idle core does not make a merge free, as both followers must receive and write its file. A merge still gets {@link Credits#LEAST_SHARE} of its
  * time, or runs would pile up during a long migration.
  *
@@ -30,6 +31,10 @@ public final class MergePacing {
     private final LongSupplier clock;
     private final LongConsumer sleep;
     private final AtomicInteger backfillTasks = new AtomicInteger();
+    private final AtomicLong endedTasks = new AtomicLong();
+
+    /** How many of those had ended when the last recorded checkpoint was cut. */
+    private final AtomicLong savedTasks = new AtomicLong();
 
     MergePacing(BooleanSupplier epochsAreLate, LongSupplier clock, LongConsumer sleep) {
         this.epochsAreLate = epochsAreLate;
@@ -45,14 +50,21 @@ public final class MergePacing {
                 try {
                     task.run();
                 } finally {
+                    endedTasks.incrementAndGet();
                     backfillTasks.decrementAndGet();
                 }
             });
         };
     }
 
+    /** For a checkpoint that is cut now. The result is to be run once the log has recorded it. */
+    public Runnable cutting() {
+        long ended = endedTasks.get();
+        return () -> savedTasks.accumulateAndGet(ended, Math::max);
+    }
+
     private double share() {
-        if (backfillTasks.get() > 0) {
+        if (backfillTasks.get() > 0 || savedTasks.get() < endedTasks.get()) {
             return Credits.LEAST_SHARE;
         }
         return epochsAreLate.getAsBoolean() ? SHARE_BESIDE_LATE_EPOCHS : 1;

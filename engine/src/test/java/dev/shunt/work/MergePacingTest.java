@@ -18,11 +18,17 @@ class MergePacingTest {
     private final WorkMonitor merge = pacing.newMonitor();
 
     @Test
-    void aMergeGetsAnEighthOfItsTimeDuringABackfillAndAllOfItAfterwards() {
+    void aMergeGetsAnEighthOfItsTimeUntilABackfillIsSavedAndAllOfItAfterwards() {
         backfills.execute(() -> {});
         assertThat(millisecondsFor(100)).isEqualTo(800);
 
+        Runnable tooEarly = pacing.cutting();
         running.remove().run();
+        tooEarly.run();
+        Runnable recorded = pacing.cutting();
+        assertThat(millisecondsFor(100)).isEqualTo(800);
+
+        recorded.run();
         assertThat(millisecondsFor(100)).isEqualTo(100);
     }
 

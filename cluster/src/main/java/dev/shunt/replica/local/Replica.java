@@ -11,6 +11,7 @@ import dev.shunt.storage.state.FileMaker;
 import dev.shunt.storage.state.LeaderState;
 import dev.shunt.trace.files.DiskFolder;
 import dev.shunt.trace.files.RunFile;
+import dev.shunt.work.MergePacing;
 import dev.shunt.work.WorkFailure;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -52,8 +53,12 @@ public final class Replica {
     /** The newest checkpoint that the log is known to have recorded. */
     private volatile CheckpointId newestRecorded = CheckpointId.ORIGIN;
 
+    private volatile Optional<LastCut> lastCut = Optional.empty();
+
     private CompletableFuture<?> lastTask = CompletableFuture.completedFuture(null);
     private boolean closed;
+
+    private record LastCut(CheckpointId id, Runnable whenRecorded) {}
 
     public Replica(Path folder, Resources resources) {
         this.folder = folder;
@@ -145,6 +150,7 @@ public final class Replica {
 
     public CompletableFuture<Void> install(CheckpointId recorded) {
         learn(recorded);
+        lastCut.filter(cut -> !recorded.precedes(cut.id)).ifPresent(cut -> cut.whenRecorded.run());
         return run(() -> {
             if (arrivals != null) {
                 resources.beforeInstall().run();
@@ -187,6 +193,7 @@ public final class Replica {
         if (led == null) {
             throw new StorageException(folder + " is not led by this node");
         }
+        lastCut = Optional.of(new LastCut(checkpoint, MergePacing.OF_NODE.cutting()));
         return led.cut(parent, checkpoint);
     }
 
