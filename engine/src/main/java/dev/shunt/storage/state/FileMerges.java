@@ -27,6 +27,9 @@ final class FileMerges {
     /** For so long after a failure, as for want of room, only smaller merges are tried. */
     private static final int SEALS_OF_CAUTION = 200;
 
+    /** A minute or two, which few backfills outlast. No other large merge starts meanwhile. */
+    private static final int MOST_SEALS_HELD = 240;
+
     private final FileMaker files;
     private final StateResources resources;
     private final FileUsage usage;
@@ -47,6 +50,9 @@ final class FileMerges {
         volatile MergeJob job;
         long mostRunBytes = Long.MAX_VALUE;
         int cautiousSeals;
+
+        /** For how many seals its job has been done, and not been collected. */
+        volatile int sealsHeld;
 
         Lane(Executor executor) {
             this.executor = executor;
@@ -70,14 +76,21 @@ final class FileMerges {
 
     /** Safe from any thread. */
     boolean hasResults() {
-        return lanes.stream().map(lane -> lane.job).anyMatch(job -> job != null && job.isDone());
+        return lanes.stream()
+                .filter(lane -> lane.sealsHeld == 0)
+                .map(lane -> lane.job)
+                .anyMatch(job -> job != null && job.isDone());
     }
 
     void collect(Set<Space> spaces, Consumer<Replacements> taker) {
         for (Lane lane : lanes) {
-            if (lane.job != null && lane.job.isDone()) {
+            boolean isDone = lane.job != null && lane.job.isDone();
+            if (isDone && lane == large && lane.sealsHeld < MOST_SEALS_HELD && wouldBeLost(lane.job)) {
+                lane.sealsHeld++;
+            } else if (isDone) {
                 try (MergeJob job = lane.job) {
                     lane.job = null;
+                    lane.sealsHeld = 0;
                     job.inputs().forEach(busy::remove);
                     job.replacements().ifPresentOrElse(taker, () -> {
                         lane.mostRunBytes =
@@ -88,6 +101,15 @@ final class FileMerges {
                 }
             }
         }
+    }
+
+    /** Whether a backfill's snapshot has meanwhile frozen most of its rows, which would have to be merged and sent again. */
+    private boolean wouldBeLost(MergeJob job) {
+        return job.replacements().isPresent()
+                && job.inputs()
+                                .mapToLong(run -> usage.isFrozen(run) ? run.bytes() : -run.bytes())
+                                .sum()
+                        > 0;
     }
 
     void start(Map<Space, SpaceContents> spaces) {

@@ -20,12 +20,11 @@ import dev.shunt.trace.Space;
 import dev.shunt.trace.Trace;
 import dev.shunt.work.WorkContext;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Queue;
 import java.util.Random;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -34,7 +33,9 @@ class LeaderStateTest {
     private static final Space TABLE = Space.of(new StoreId(1));
     private static final Space BUFFER = new Space(new StoreId(1), "buffer");
     private static final Trace EMPTY = Trace.empty(new BatchShape(RowOrder.byKey(1), 2, 1, new Combine.KeepLatest()));
+    private static final Sizes SMALL_SIZES = new Sizes(64, 64, 256, 4);
 
+    private final Queue<Runnable> largeMerges = new ArrayDeque<>();
     private final WorkContext work = WorkContext.ofNode(Long.MAX_VALUE, Sizes.STANDARD);
     private final Random random = new Random(1);
     private final AtomicLong freeDiskBytes = new AtomicLong(Long.MAX_VALUE);
@@ -93,37 +94,80 @@ class LeaderStateTest {
 
     @Test
     void theSmallRunsOfABackfillWaitForTheMergeOfItsLargeOnes() {
-        var sizes = new Sizes(64, 64, 256, 4);
-        var largeMerges = new ArrayDeque<Runnable>();
-        MemoryState own = new MemoryState()
-                .copy(new StateResources(sizes, Runnable::run, largeMerges::add, () -> Long.MAX_VALUE));
-        WorkContext backfill = WorkContext.ofNode(Long.MAX_VALUE, sizes);
-        RunStore files = own.backfillRuns();
-        var built = new ArrayList<Trace>();
-        for (int store = 0; store < 12; store++) {
-            Trace trace = EMPTY;
-            for (int run = 0; run < 12; run++) {
-                RunStore.Output output = files.create(EMPTY.shape(), backfill);
-                output.add(rows(1000 * run, 1000 * run + (run % 6 == 5 ? 900 : 300), 1));
-                trace = trace.attach(output.finish());
-            }
-            built.add(trace);
-            own.put(Space.of(new StoreId(store)), Map.of("rows", trace));
-        }
-        Supplier<List<Trace>> traces = () -> IntStream.range(0, built.size())
-                .mapToObj(store -> own.traces(Space.of(new StoreId(store))).get("rows"))
+        MemoryState own = withLargeMergesQueued();
+        List<Space> stores = IntStream.range(0, 12)
+                .mapToObj(store -> Space.of(new StoreId(store)))
                 .toList();
+        stores.forEach(store -> own.put(store, backfilled(own)));
+        var built = stores.stream().map(own::traces).toList();
 
         for (int epoch = 0; epoch < 3; epoch++) {
             own.seal().close();
         }
-        assertThat(traces.get()).isEqualTo(built);
+        assertThat(stores.stream().map(own::traces)).isEqualTo(built);
 
         while (!largeMerges.isEmpty()) {
             largeMerges.remove().run();
             own.seal().close();
         }
-        assertThat(traces.get()).allSatisfy(trace -> assertThat(trace.runs()).hasSize(1));
+        assertThat(stores)
+                .allSatisfy(store ->
+                        assertThat(own.traces(store).get("rows").runs()).hasSize(1));
+    }
+
+    @Test
+    void aLargeMergeThatASnapshotOvertakesIsNotDoneAgain() {
+        MemoryState own = withLargeMergesQueued();
+        Space snapshot = overtakeALargeMerge(own);
+        assertThat(own.traces(TABLE)).isEqualTo(own.traces(snapshot));
+        assertThat(own.awaitsSeal()).isFalse();
+
+        own.drop(snapshot);
+        own.seal().close();
+
+        assertThat(own.traces(TABLE).get("rows").runs()).hasSize(1);
+        assertThat(largeMerges).isEmpty();
+    }
+
+    @Test
+    void aSnapshotThatStaysDoesNotHoldOtherLargeMergesUpForEver() {
+        MemoryState own = withLargeMergesQueued();
+        Space snapshot = overtakeALargeMerge(own);
+        own.put(Space.of(new StoreId(3)), backfilled(own));
+
+        for (int epoch = 0; epoch < 250; epoch++) {
+            own.seal().close();
+        }
+
+        assertThat(largeMerges).hasSize(1);
+        assertThat(own.traces(TABLE)).isEqualTo(own.traces(snapshot));
+    }
+
+    private Space overtakeALargeMerge(MemoryState own) {
+        own.put(TABLE, backfilled(own));
+        own.seal().close();
+        Space snapshot = Space.frozen(new StoreId(2), "snapshot");
+        own.put(snapshot, own.traces(TABLE));
+        largeMerges.remove().run();
+        own.seal().close();
+        return snapshot;
+    }
+
+    private MemoryState withLargeMergesQueued() {
+        return new MemoryState()
+                .copy(new StateResources(SMALL_SIZES, Runnable::run, largeMerges::add, () -> Long.MAX_VALUE));
+    }
+
+    /** Twelve runs, each in a file of its own. Every sixth is too large for a small merge. */
+    private Map<String, Trace> backfilled(MemoryState own) {
+        RunStore files = own.backfillRuns();
+        Trace trace = EMPTY;
+        for (int run = 0; run < 12; run++) {
+            RunStore.Output output = files.create(EMPTY.shape(), WorkContext.ofNode(Long.MAX_VALUE, SMALL_SIZES));
+            output.add(rows(1000 * run, 1000 * run + (run % 6 == 5 ? 900 : 300), 1));
+            trace = trace.attach(output.finish());
+        }
+        return Map.of("rows", trace);
     }
 
     @Test
