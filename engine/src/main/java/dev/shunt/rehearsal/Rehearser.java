@@ -9,6 +9,7 @@ import dev.shunt.planner.GraphVersion;
 import dev.shunt.planner.Plan;
 import dev.shunt.planner.Planner;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -158,9 +159,12 @@ public final class Rehearser {
             var rowsForCopies = randomRows(ValueMix.PLAIN, KEYS, tests, round);
             int known = reachedBySearch.size();
             Optional<RehearsalOutcome.Failed> failed = search.rowsFor(rest.views(), rows)
-                    .flatMap(found -> run(rest, rows, found, search)
-                            .or(() -> search.withCopies(found, rowsForCopies)
-                                    .flatMap(more -> run(rest, rowsForCopies, more, search))));
+                    .flatMap(found -> {
+                        var trials = new ArrayList<>(List.of(new Trial(found, rows)));
+                        search.withCopies(found, rowsForCopies)
+                                .ifPresent(more -> trials.add(new Trial(more, rowsForCopies)));
+                        return run(rest, trials, search);
+                    });
             if (failed.isPresent() || reachedBySearch.size() == known) {
                 return failed;
             }
@@ -168,20 +172,37 @@ public final class Rehearser {
         return Optional.empty();
     }
 
-    private Optional<RehearsalOutcome.Failed> run(Excerpt part, RandomRows rows, DrawnGraph found, RowSearch search) {
-        try {
-            var equal = new HashSet<String>();
-            steps.take(part.width());
-            Optional<RehearsalOutcome.Failed> failed =
-                    new RehearsalRun(live, plan.next(), part, rows, equal).runOn(found);
-            for (String view : equal) {
-                if (!compared.contains(view) && search.isTelling(view, found)) {
-                    reachedBySearch.add(view);
+    /** @param equal gets the views that its run has compared */
+    private record Trial(DrawnGraph found, RandomRows rows, Set<String> equal) {
+        Trial(DrawnGraph found, RandomRows rows) {
+            this(found, rows, new HashSet<>());
+        }
+    }
+
+    private Optional<RehearsalOutcome.Failed> run(Excerpt part, List<Trial> trials, RowSearch search) {
+        Optional<RehearsalOutcome.Failed> failed =
+                inLanes(trials.size(), () -> true, number -> run(part, trials.get(number)));
+        for (Trial trial : trials) {
+            try {
+                for (String view : trial.equal) {
+                    if (!compared.contains(view) && search.isTelling(view, trial.found)) {
+                        reachedBySearch.add(view);
+                    }
                 }
+            } catch (BackgroundGuard.Overrun failure) {
+                LOG.debug("could not evaluate the rows that were found", failure);
             }
-            return failed;
+        }
+        return failed;
+    }
+
+    private Optional<RehearsalOutcome.Failed> run(Excerpt part, Trial trial) {
+        try {
+            steps.take(part.width());
+            return new RehearsalRun(live, plan.next(), part, trial.rows, trial.equal).runOn(trial.found);
         } catch (CompletionException | BackgroundGuard.Overrun failure) {
             LOG.debug("could not rehearse with the rows that were found", failure);
+            trial.equal.clear();
             return Optional.empty();
         }
     }
@@ -219,7 +240,12 @@ public final class Rehearser {
 
     private Optional<RehearsalOutcome.Failed> sideBySide(
             int runs, BooleanSupplier wanted, IntFunction<Optional<RehearsalOutcome.Failed>> run) {
-        return Lanes.OF_THIS_PROCESS.firstFinding(runs, () -> wanted.getAsBoolean() && steps.areLeft(), number -> {
+        return inLanes(runs, () -> wanted.getAsBoolean() && steps.areLeft(), run);
+    }
+
+    private Optional<RehearsalOutcome.Failed> inLanes(
+            int runs, BooleanSupplier wanted, IntFunction<Optional<RehearsalOutcome.Failed>> run) {
+        return Lanes.OF_THIS_PROCESS.firstFinding(runs, wanted, number -> {
             Optional<RehearsalOutcome.Failed> failed = guarded(() -> run.apply(number));
             failed.ifPresent(failures::add);
             return failed;

@@ -13,6 +13,7 @@ import java.time.Instant;
 import java.time.LocalDate;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Which values a rehearsal's rows are made of. They are written as text, so that a new type needs nothing here. */
@@ -58,19 +59,19 @@ enum ValueMix {
     /** The same number gives equal values in all columns of like types, so that joins find matches. */
     static Object numbered(int number, Type type) {
         int day = number / MOMENTS.size();
-        return Stream.of(
-                        "%d".formatted(number + 1),
-                        "%d".formatted(number % 2),
-                        "0.%02d".formatted(number + 1),
-                        day == 0
+        return Stream.<Supplier<String>>of(
+                        () -> Integer.toString(number + 1),
+                        () -> Integer.toString(number % 2),
+                        () -> "0.%02d".formatted(number + 1),
+                        () -> day == 0
                                 ? MOMENTS.get(number)
                                 : "2024-%02d-%02d 06:00".formatted(3 + number % MOMENTS.size(), 1 + day % 27),
-                        "%02d:30".formatted(number % 24),
-                        "%032d".formatted(number),
-                        "{%d}".formatted(number + 1),
-                        "{}",
-                        "0")
-                .flatMap(text -> parse(text, type).stream())
+                        () -> "%02d:30".formatted(number % 24),
+                        () -> "%032d".formatted(number),
+                        () -> "{%d}".formatted(number + 1),
+                        () -> "{}",
+                        () -> "0")
+                .flatMap(text -> parse(text.get(), type).stream())
                 .findFirst()
                 .orElseThrow(() -> new IllegalArgumentException("No value of " + type.sqlName() + " can be made up"));
     }

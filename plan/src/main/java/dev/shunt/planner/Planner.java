@@ -44,14 +44,21 @@ public final class Planner {
     private final Set<Identity> storedAnew;
     private final Supplier<Optional<Instant>> time;
 
-    /** What {@link #prepareFor} has made, until one plan takes it. */
-    private final AtomicReference<Prepared> prepared = new AtomicReference<>();
+    /** What {@link #prepareFor} has made. A plan takes it, as it is for one thread at a time, and gives it back. */
+    private final AtomicReference<Prepared> prepared;
 
-    private record Prepared(GraphVersion version, LiveState state) {}
+    /** @param bare the version without its outputs */
+    private record Prepared(GraphVersion version, GraphVersion bare, LiveState state) {}
 
     /** For a cluster whose nodes all run this release. */
     public Planner() {
-        this(new GraphReader(), new GraphNormalizer(), Precautions.NONE, Set.of(), Optional::empty);
+        this(
+                new GraphReader(),
+                new GraphNormalizer(),
+                Precautions.NONE,
+                Set.of(),
+                Optional::empty,
+                new AtomicReference<>());
     }
 
     /** @param featureLevel the cluster's, which may rise. Where a newer kind of store would only be faster, a plan does without it */
@@ -61,7 +68,13 @@ public final class Planner {
 
     /** @param time the cluster's, if its clocks confirm it. Without it, a view of the last days gets no first horizon, and stores all rows */
     public Planner(IntSupplier featureLevel, Supplier<Optional<Instant>> time) {
-        this(new GraphReader(), new GraphNormalizer(featureLevel), Precautions.NONE, Set.of(), time);
+        this(
+                new GraphReader(),
+                new GraphNormalizer(featureLevel),
+                Precautions.NONE,
+                Set.of(),
+                time,
+                new AtomicReference<>());
     }
 
     private Planner(
@@ -69,7 +82,9 @@ public final class Planner {
             GraphNormalizer normalizer,
             Precautions precautions,
             Set<Identity> storedAnew,
-            Supplier<Optional<Instant>> time) {
+            Supplier<Optional<Instant>> time,
+            AtomicReference<Prepared> prepared) {
+        this.prepared = prepared;
         this.time = time;
         this.storedAnew = storedAnew;
         this.reader = reader;
@@ -79,12 +94,12 @@ public final class Planner {
 
     /** A planner that takes these precautions, and shares what this one remembers of the last graph. */
     public Planner taking(Precautions others) {
-        return new Planner(reader, normalizer, others, storedAnew, time);
+        return new Planner(reader, normalizer, others, storedAnew, time, prepared);
     }
 
     /** One that builds the stores of these contents from nothing, whatever is live, and whichever precautions it takes. */
     public Planner storingAnew(Set<Identity> stores) {
-        return new Planner(reader, normalizer, precautions, stores, time);
+        return new Planner(reader, normalizer, precautions, stores, time, prepared);
     }
 
     int featureLevel() {
@@ -101,15 +116,13 @@ public final class Planner {
                 new SharedGroups(stored::contains),
                 new LiveRankings(live.dataflow(), live.labels()),
                 Set.of());
-        prepared.set(new Prepared(live, stateOf(live).prepared()));
+        GraphVersion bare = live.withoutOutputs();
+        prepared.set(new Prepared(live, bare, stateOf(bare).prepared()));
         FootprintFinder.withoutRetained(live);
     }
 
-    @SuppressWarnings("ReferenceEquality") // Comparing versions would cost much of what is saved.
-    private LiveState stateOf(GraphVersion version) {
-        return prepared.getAndSet(null) instanceof Prepared ahead && ahead.version == version
-                ? ahead.state
-                : new LiveState(version.catalog(), version.dataflow(), version.labels());
+    private static LiveState stateOf(GraphVersion version) {
+        return new LiveState(version.catalog(), version.dataflow(), version.labels());
     }
 
     /** The definitions in some files. For the files that were last planned, nothing is parsed again. */
@@ -128,8 +141,15 @@ public final class Planner {
      * @throws dev.shunt.value.SqlException if the sources are not a valid graph
      * @throws Refusal if the change would lose data or cannot be made safely
      */
+    @SuppressWarnings("ReferenceEquality") // Comparing versions would cost much of what is saved.
     public Plan plan(GraphVersion live, List<SourceFile> desired, PlanOptions options, int firstFreeNumber) {
-        Plan plan = plan(live.withoutOutputs(), live.sources(), desired, options, firstFreeNumber);
+        Plan plan;
+        if (prepared.getAndSet(null) instanceof Prepared ahead && ahead.version == live) {
+            plan = plan(ahead.bare, ahead::state, live.sources(), desired, options, firstFreeNumber);
+            prepared.compareAndSet(null, ahead);
+        } else {
+            plan = plan(live.withoutOutputs(), live.sources(), desired, options, firstFreeNumber);
+        }
         return withOutputs(live, plan, OutputPlanning.distrusted(live, plan, options));
     }
 
@@ -184,6 +204,16 @@ public final class Planner {
             List<SourceFile> desired,
             PlanOptions options,
             int firstFreeNumber) {
+        return plan(live, () -> stateOf(live), written, desired, options, firstFreeNumber);
+    }
+
+    private Plan plan(
+            GraphVersion live,
+            Supplier<LiveState> liveState,
+            List<SourceFile> written,
+            List<SourceFile> desired,
+            PlanOptions options,
+            int firstFreeNumber) {
         boolean sameText = desired.equals(live.sources());
         // A full refresh of the same text brings up to date what another version of the planner has planned.
         if (!sameText || options.fullRefresh() || options.movesHorizons().isPresent()) {
@@ -192,7 +222,7 @@ public final class Planner {
             time.get()
                     .filter(_ -> featureLevel() >= ClockedGraph.HORIZON_LEVEL)
                     .ifPresent(now -> graph.at(now, options.movesHorizons().isPresent()));
-            LiveState state = stateOf(live);
+            LiveState state = liveState.get();
             Function<Optional<Set<String>>, Plan> planning = stopping -> GrantPlanning.addTo(
                     withoutStoredClock(
                             bound,

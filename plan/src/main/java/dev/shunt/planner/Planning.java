@@ -51,11 +51,22 @@ final class Planning {
     /** Neighbours have neighbours. After so many rounds of finding them, all views are laid out. */
     private static final int MOST_ROUNDS = 4;
 
-    /** How a table or view is read. */
-    private record Reading(List<Field> fields, List<Edge> edges, List<StoreId> checks) {
+    /**
+     * How a table or view is read.
+     *
+     * @param isReal whether its edges name no placeholder
+     */
+    private record Reading(List<Field> fields, List<Edge> edges, boolean isReal, List<StoreId> checks) {
+        Reading boundBy(Placer placer) {
+            return new Reading(fields, isReal ? edges : placer.bind(edges), true, checks).withChecksBoundBy(placer);
+        }
+
         Reading withChecksBoundBy(Placer placer) {
             return new Reading(
-                    fields, edges, checks.stream().map(placer::bind).distinct().toList());
+                    fields,
+                    edges,
+                    isReal,
+                    checks.stream().map(placer::bind).distinct().toList());
         }
     }
 
@@ -263,8 +274,7 @@ final class Planning {
     private static Map<String, Reading> bind(Designed designed, Predicate<String> wanted, Placer placer) {
         var readings = new LinkedHashMap<>(designed.readings);
         readings.keySet().removeIf(wanted.negate());
-        readings.replaceAll((_, reading) ->
-                new Reading(reading.fields, placer.bind(reading.edges), reading.checks).withChecksBoundBy(placer));
+        readings.replaceAll((_, reading) -> reading.boundBy(placer));
         return readings;
     }
 
@@ -370,12 +380,14 @@ final class Planning {
                         new Reading(
                                 table.definition().fields(),
                                 blueprint.read(name, GraphNormalizer.blockOf(table)),
+                                false,
                                 List.of())));
         for (NormalView view : views.stream()
                 .sorted(Comparator.comparing(each -> refreshed.contains(each.name())))
                 .toList()) {
             var checks = new LinkedHashSet<StoreId>();
             view.inputs().forEach(input -> checks.addAll(readings.get(input).checks));
+            boolean isAsLive = settled.contains(view.name()) || !reached.contains(view.name());
             List<Edge> edges;
             if (settled.contains(view.name())) {
                 edges = state.edgesOf(view.name());
@@ -389,7 +401,7 @@ final class Planning {
                     checks.add(blueprint.watch(view.name(), hazard));
                 }
             }
-            readings.put(view.name(), new Reading(view.definition().fields(), edges, List.copyOf(checks)));
+            readings.put(view.name(), new Reading(view.definition().fields(), edges, isAsLive, List.copyOf(checks)));
         }
         return readings;
     }

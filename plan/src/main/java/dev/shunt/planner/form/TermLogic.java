@@ -24,6 +24,9 @@ public final class TermLogic {
     /** By the identity of a conclusion and its premises. */
     private static final ScopedValue<Map<Identity, Boolean>> IMPLICATIONS = ScopedValue.newInstance();
 
+    /** By the two filters. */
+    private static final ScopedValue<Map<List<Expression>, Boolean>> DISJOINT = ScopedValue.newInstance();
+
     private final List<Leaf> leaves;
 
     private TermLogic(Term... terms) {
@@ -98,6 +101,13 @@ public final class TermLogic {
         return Prover.disjoint(logic.numbered(first), logic.numbered(second), logic::isNeverNull);
     }
 
+    /** The same for edges' filters. All accumulators of some groups have the same, and each is compared with each live one. */
+    public static boolean disjoint(Expression first, Expression second) {
+        return DISJOINT.isBound()
+                ? DISJOINT.get().computeIfAbsent(List.of(first, second), _ -> Prover.disjoint(first, second))
+                : Prover.disjoint(first, second);
+    }
+
     /** The conjuncts of a filter, with what all branches of an OR share taken out of it, as that may be a join key. */
     public static List<Term> conjuncts(Term condition) {
         var conjuncts = new ArrayList<Term>();
@@ -160,6 +170,8 @@ public final class TermLogic {
      * only, since an identity does not say what type a table's column has.
      */
     public static <T> T rememberingProofs(Supplier<T> planning) {
-        return ScopedValue.where(IMPLICATIONS, new HashMap<>()).call(planning::get);
+        return ScopedValue.where(IMPLICATIONS, new HashMap<>())
+                .where(DISJOINT, new HashMap<>())
+                .call(planning::get);
     }
 }

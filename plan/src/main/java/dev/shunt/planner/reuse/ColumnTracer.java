@@ -14,6 +14,7 @@ import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Port;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -24,12 +25,27 @@ final class ColumnTracer {
     private final Circuit circuit;
     private final Map<Stored, Provenance> known = new HashMap<>();
 
+    /** Each column of some new edges is compared with each of several old ones. */
+    private final IdentityHashMap<List<Edge>, Provenance[]> knownOfEdges = new IdentityHashMap<>();
+
     ColumnTracer(Circuit circuit) {
         this.circuit = circuit;
     }
 
     /** Of what the edges give in one position. */
     Provenance of(List<Edge> edges, int column) {
+        if (edges.isEmpty()) {
+            return Provenance.NONE;
+        }
+        Provenance[] columns = knownOfEdges.computeIfAbsent(
+                edges, _ -> new Provenance[edges.getFirst().columns().size()]);
+        if (columns[column] == null) {
+            columns[column] = trace(edges, column);
+        }
+        return columns[column];
+    }
+
+    private Provenance trace(List<Edge> edges, int column) {
         var each = new ArrayList<Provenance>(edges.size());
         for (Edge edge : edges) {
             each.add(of(edge, edge.columns().get(column)));

@@ -7,6 +7,7 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.expression.logic.Prover;
 import dev.shunt.planner.form.Spelling;
+import dev.shunt.planner.form.TermLogic;
 import dev.shunt.planner.form.TypeFacts;
 import dev.shunt.planner.wiring.Edge;
 import dev.shunt.planner.wiring.Input;
@@ -65,7 +66,7 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
             return new Proof.Unproven<>("it read an aggregate that is replaced above it");
         }
         if (!old.filter().equals(edge.filter())
-                && (Prover.disjoint(old.filter(), edge.filter())
+                && (TermLogic.disjoint(old.filter(), edge.filter())
                         || refutes(old.filter(), edge.filter())
                         || refutes(edge.filter(), old.filter()))) {
             return new Proof.Unproven<>("its new filter keeps none of the old rows");

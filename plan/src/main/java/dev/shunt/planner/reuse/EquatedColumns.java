@@ -42,7 +42,8 @@ final class EquatedColumns {
         return own > 0 ? own : WORTH * joined(one).similarity(joined(other));
     }
 
-    private Provenance joined(Provenance values) {
+    /** Follows all live joins, unless that has been done. */
+    void prepare() {
         if (parents == null) {
             parents = new HashMap<>();
             var seen = new HashSet<Input>();
@@ -52,6 +53,10 @@ final class EquatedColumns {
                     .filter(edge -> seen.add(edge.input()))
                     .forEach(this::follow);
         }
+    }
+
+    private Provenance joined(Provenance values) {
+        prepare();
         return joined.computeIfAbsent(
                 values,
                 _ -> new Provenance(values.origins().stream().map(this::rootOf).collect(Collectors.toSet())));

@@ -128,6 +128,7 @@ public final class LiveState implements Precedent {
     public LiveState prepared() {
         lowered = Optional.of(Lowering.of(copies.stored()));
         roots();
+        equated.prepare();
         labelsInUse();
         return this;
     }

@@ -3,34 +3,46 @@ package dev.shunt.planner.wiring;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
+import it.unimi.dsi.fastutil.ints.Int2ObjectLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayDeque;
 import java.util.Collection;
-import java.util.HashMap;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 
 /** Stores, whose own inputs are not looked at, and the edges into each of their parts. */
 public final class Circuit {
-    private final Map<StoreId, Store> stores = new LinkedHashMap<>();
-    private final Map<Part, List<Edge>> edges = new HashMap<>();
+    // By numbers, as a plan copies these often, and looks little else up as often.
+    private final Int2ObjectLinkedOpenHashMap<Store> stores;
+    private final Long2ObjectOpenHashMap<List<Edge>> edges;
 
     /** What each part's edges read. Every view below it walks through it. */
-    private final Map<Part, List<Part>> feeders = new HashMap<>();
+    private final Long2ObjectOpenHashMap<List<Part>> feeders;
+
+    public Circuit() {
+        stores = new Int2ObjectLinkedOpenHashMap<>();
+        edges = new Long2ObjectOpenHashMap<>();
+        feeders = new Long2ObjectOpenHashMap<>();
+    }
+
+    private Circuit(Circuit other) {
+        stores = other.stores.clone();
+        edges = other.edges.clone();
+        feeders = other.feeders.clone();
+    }
 
     public Circuit copy() {
-        var copy = new Circuit();
-        copy.stores.putAll(stores);
-        copy.edges.putAll(edges);
-        copy.feeders.putAll(feeders);
-        return copy;
+        return new Circuit(this);
+    }
+
+    private static long numberOf(Part part) {
+        return ((long) part.store().number() << Integer.SIZE) | Integer.toUnsignedLong(part.accumulator());
     }
 
     public void put(Store store) {
-        Store before = stores.put(store.id(), store);
+        Store before = stores.put(store.id().number(), store);
         if (before != null && !isReadAlike(before, store)) {
             feeders.clear();
         }
@@ -48,8 +60,8 @@ public final class Circuit {
 
     @SuppressWarnings("ReferenceEquality") // Comparing edges would cost what is saved.
     public void connect(Part part, List<Edge> inputs) {
-        if (edges.put(part, inputs) != inputs) {
-            feeders.remove(part);
+        if (edges.put(numberOf(part), inputs) != inputs) {
+            feeders.remove(numberOf(part));
         }
     }
 
@@ -58,19 +70,19 @@ public final class Circuit {
     }
 
     public boolean has(StoreId id) {
-        return stores.containsKey(id);
+        return stores.containsKey(id.number());
     }
 
     public boolean has(Part part) {
-        return edges.containsKey(part);
+        return edges.containsKey(numberOf(part));
     }
 
     public Store store(StoreId id) {
-        return stores.get(id);
+        return stores.get(id.number());
     }
 
     public List<Edge> edgesInto(Part part) {
-        return edges.get(part);
+        return edges.get(numberOf(part));
     }
 
     public Set<Part> readBy(List<Edge> readers) {
@@ -105,7 +117,12 @@ public final class Circuit {
 
     /** What the part's own edges read. */
     public List<Part> feedersOf(Part part) {
-        return feeders.computeIfAbsent(part, fed -> List.copyOf(readBy(edgesInto(fed))));
+        List<Part> found = feeders.get(numberOf(part));
+        if (found == null) {
+            found = List.copyOf(readBy(edgesInto(part)));
+            feeders.put(numberOf(part), found);
+        }
+        return found;
     }
 
     /** The given parts, and all that is needed to keep them fresh. */
