@@ -67,6 +67,11 @@ public interface StoreOperator {
         /** The new state, once the cursor has ended. */
         Map<String, Trace> after();
 
+        /** Once it has ended: how many more rows the additions stand for than they have. */
+        default long rowsLeftOut() {
+            return 0;
+        }
+
         static Update of(Map<String, Trace> after, BatchCursor changes) {
             return new Update() {
                 @Override

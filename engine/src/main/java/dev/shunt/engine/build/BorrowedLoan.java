@@ -100,7 +100,7 @@ final class BorrowedLoan {
 
     private final class PieceTask implements BuildTask {
         private final ScanPiece piece;
-        private final PieceScan reading = new PieceScan(builder, plan);
+        private final PieceScan reading = new PieceScan(builder, scan.reader);
 
         PieceTask(ScanPiece piece) {
             this.piece = piece;

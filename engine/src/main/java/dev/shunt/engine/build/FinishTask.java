@@ -86,7 +86,8 @@ final class FinishTask implements BuildTask {
         for (int batch = 0; batch < BATCHES_IN_A_STEP; batch++) {
             Credits.OF_NODE.giveWay();
             if (steps.next() == null) {
-                long rows = BuiltRuns.rowsIn(parts);
+                // Progress is measured against the estimate, which counts all rows that are fed.
+                long rows = BuiltRuns.rowsIn(parts) + (update == null ? 0 : update.rowsLeftOut());
                 shard.result = new BuiltRuns(update == null ? parts : update.after(), update != null, rows);
                 owner.finished();
                 return false;

@@ -5,12 +5,14 @@ import dev.shunt.batch.WeightedBatch;
 import dev.shunt.engine.guard.BackgroundGuard;
 import dev.shunt.engine.guard.NodeLimit;
 import dev.shunt.engine.guard.StoreFailure;
+import dev.shunt.operator.join.CrowdedKeys;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.work.Credits;
 import dev.shunt.work.WorkContext;
 import dev.shunt.work.WorkMonitor;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -24,11 +26,13 @@ final class PieceScan implements AutoCloseable {
     final WorkContext work;
 
     private final BulkBuilder builder;
+    private final ScanReader scan;
     private final ScanPlan plan;
     private final NodeLimit limit;
     private final BackgroundGuard guard;
 
     private List<ShuffleWriter> writers;
+    private Map<Integer, CrowdedKeys.Tally> tallies;
     private BatchCursor rows;
     private int rowsAtOnce;
 
@@ -38,9 +42,10 @@ final class PieceScan implements AutoCloseable {
     private long nanos;
     private long rowsGiven;
 
-    PieceScan(BulkBuilder builder, ScanPlan plan) {
+    PieceScan(BulkBuilder builder, ScanReader scan) {
         this.builder = builder;
-        this.plan = plan;
+        this.scan = scan;
+        plan = scan.plan;
         limit = builder.resources.limit();
         guard = new BackgroundGuard(limit, plan::hasEnded);
         work = builder.resources
@@ -78,6 +83,7 @@ final class PieceScan implements AutoCloseable {
         writers = plan.targets.stream()
                 .map(target -> new ShuffleWriter(target, capacity, shuffles.apply(target)))
                 .toList();
+        tallies = scan.newTallies();
         rows = piece;
     }
 
@@ -92,6 +98,7 @@ final class PieceScan implements AutoCloseable {
         }
         nanos += limit.meter().processorNanos() - startedAt;
         if (!more) {
+            tallies.forEach((target, tally) -> writers.get(target).add(tally.marks()));
             writers.forEach(ShuffleWriter::flush);
         }
         return more;
@@ -137,13 +144,18 @@ final class PieceScan implements AutoCloseable {
             List<WeightedBatch> made = reader.flow().apply(batch);
             Supervision.nextRow();
             for (int output = 0; output < made.size(); output++) {
-                writers.get(reader.targets().get(output)).add(made.get(output));
+                write(reader.targets().get(output), made.get(output));
             }
             served.incrementAndGet();
         });
         guard.within(batch.size() == 1 ? Long.MAX_VALUE : Math.min(MOST_BYTES_OF_A_PART, limit.bytes() / 4), all);
         evaluating = null;
         return served.get();
+    }
+
+    private void write(int target, WeightedBatch made) {
+        CrowdedKeys.Tally tally = tallies.get(target);
+        writers.get(target).add(tally == null ? made : tally.listed(made));
     }
 
     /** A store's row counts once, however many runs have a part in it. */

@@ -1,12 +1,17 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.batch.BatchCursor;
+import dev.shunt.dataflow.Store;
+import dev.shunt.operator.join.CrowdedKeys;
 import dev.shunt.work.WorkContext;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /** What all of a node's pieces of one scan on one shard share, such as its loaded copies. Safe from any thread. */
 final class ScanReader {
-    private final ScanPlan plan;
+    final ScanPlan plan;
+
     private final int shard;
     private final ShardSnapshot snapshot;
     private final boolean resumes;
@@ -16,6 +21,7 @@ final class ScanReader {
     private final long expectedBytes;
     private volatile boolean admitted;
     private PassRows rows;
+    private final Map<Integer, CrowdedKeys> crowdedKeys = new HashMap<>();
 
     /** @param resumes whether another node or an earlier generation reads some of the keys */
     ScanReader(ScanPlan plan, int shard, ShardSnapshot snapshot, boolean resumes, BulkBuilder builder) {
@@ -43,8 +49,26 @@ final class ScanReader {
     synchronized PassRows rows() {
         if (rows == null) {
             rows = PassRows.open(plan, shard, snapshot, resumes, builder.resources.bufferBytes(), shared);
+            for (int target = 0; plan.isWhole() && target < plan.targets.size(); target++) {
+                findCrowdedKeysOf(target);
+            }
         }
         return rows;
+    }
+
+    private void findCrowdedKeysOf(int target) {
+        Store store = plan.targets.get(target).backfill().backfill.target().store();
+        if (rows instanceof PassRows.Whole whole) {
+            CrowdedKeys.of(store, whole.rows().storedRows(), shared.sizes())
+                    .ifPresent(keys -> crowdedKeys.put(target, keys));
+        }
+    }
+
+    /** For a piece that has been opened, by the indexes of the targets that are referrers. */
+    synchronized Map<Integer, CrowdedKeys.Tally> newTallies() {
+        var tallies = new HashMap<Integer, CrowdedKeys.Tally>();
+        crowdedKeys.forEach((target, keys) -> tallies.put(target, keys.new Tally()));
+        return tallies;
     }
 
     BatchCursor read(ScanPiece piece, WorkContext work) {

@@ -28,7 +28,7 @@ final class ScanTask implements BuildTask {
         this.number = number;
         plan = scan.plan;
         allowance = scan.allowance;
-        reading = new PieceScan(builder, plan);
+        reading = new PieceScan(builder, scan.reader);
         scan.reader.retain();
     }
 

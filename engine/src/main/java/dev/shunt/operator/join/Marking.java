@@ -9,6 +9,7 @@ import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.Sizes;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.operator.StoreOperator;
@@ -39,8 +40,9 @@ final class Marking implements StoreOperator.Update {
     /** A key that has a smaller share of the facts stays listed, or a change to 300 of them could cost a scan of millions. */
     private static final int MOST_SCANNED_FOR_A_FACT = 1024;
 
+    private final Store.Index store;
     private final int keyWidth;
-    private final int mostListed;
+    private final long rowsLeftOut;
     private final boolean mayUnmark;
     private final WorkContext work;
     private final RunStore runs;
@@ -61,19 +63,21 @@ final class Marking implements StoreOperator.Update {
     /** The last batch, if its last key is one that this update has marked. That key may go on in the next. */
     private WeightedBatch newlyMarked;
 
+    /** @param rowsLeftOut how many more rows the additions stand for than they have */
     Marking(
             Store.Index store,
             boolean mayUnmark,
             Map<String, Trace> before,
             Map<String, Trace> parts,
+            long rowsLeftOut,
             RunStore runs,
             WorkContext work) {
         this.mayUnmark = mayUnmark;
         this.work = work;
         this.runs = runs;
         keyWidth = store.keyWidth();
-        // Listing more than a batch gains little, and so the random tests, whose batches are tiny, mark keys too.
-        mostListed = Math.min(store.mostListed().orElseThrow(), work.sizes().batchRows());
+        this.store = store;
+        this.rowsLeftOut = rowsLeftOut;
         state = new TreeMap<>(before);
         part = parts.keySet().iterator().next();
         added = parts.get(part);
@@ -138,8 +142,13 @@ final class Marking implements StoreOperator.Update {
         // If the last key goes on, it must not be listed here and marked there.
         doubtful[keys.size() - 1] |= added.storedRows() > rows.size();
         int[] starts = keys.firstRows();
+        Vector isMark = rows.columns()[shape.width() - 1];
         Keys counted = KeyMerge.where(
-                keys, key -> marked[key] == 0 && (doubtful[key] || starts[key + 1] - starts[key] >= step));
+                keys,
+                key -> marked[key] == 0
+                        && (doubtful[key]
+                                || starts[key + 1] - starts[key] >= step
+                                || isMark.isTrue(starts[key + 1] - 1)));
         if (counted.size() == 0) {
             return counted;
         }
@@ -149,7 +158,13 @@ final class Marking implements StoreOperator.Update {
     }
 
     private int limitWith(long unlistedRows) {
-        long facts = oldList.storedRows() + added.storedRows() + unlistedRows;
+        return limit(store, oldList.storedRows() + added.storedRows() + rowsLeftOut + unlistedRows, work.sizes());
+    }
+
+    /** The most rows that a key lists among so many of a shard. */
+    static int limit(Store.Index store, long facts, Sizes sizes) {
+        // Listing more than a batch gains little, and so the random tests, whose batches are tiny, mark keys too.
+        int mostListed = Math.min(store.mostListed().orElseThrow(), sizes.usualRows());
         return Math.clamp(facts / MOST_SCANNED_FOR_A_FACT, mostListed, Integer.MAX_VALUE - 1);
     }
 
@@ -186,14 +201,19 @@ final class Marking implements StoreOperator.Update {
     }
 
     private void addMarks(Keys keys, long weight) {
-        Vector[] columns = Arrays.copyOf(keys.columns(), shape.width());
-        Arrays.fill(columns, keyWidth, columns.length, Vectors.nulls(keys.size()));
-        var ones = new long[keys.size()];
-        Arrays.fill(ones, 1);
-        columns[columns.length - 1] = new Vector.Longs(LongForm.BOOLEAN, ones, null);
         var weights = new long[keys.size()];
         Arrays.fill(weights, weight);
-        keep(corrections, columns, weights);
+        keep(corrections, marks(keys.columns(), shape.width(), weights).columns(), weights);
+    }
+
+    /** One for each weight. */
+    static WeightedBatch marks(Vector[] keys, int width, long[] weights) {
+        Vector[] columns = Arrays.copyOf(keys, width);
+        Arrays.fill(columns, keys.length, width, Vectors.nulls(weights.length));
+        var ones = new long[weights.length];
+        Arrays.fill(ones, 1);
+        columns[width - 1] = new Vector.Longs(LongForm.BOOLEAN, ones, null);
+        return new WeightedBatch(columns, weights, weights.length);
     }
 
     @Override
@@ -240,12 +260,15 @@ final class Marking implements StoreOperator.Update {
         return weights;
     }
 
+    /** And those for which a mark has been fed. */
     private Keys withMoreThan(int limit, Trace trace, Keys keys) {
-        var sizes = new int[keys.size()];
-        KeyedCursor found = trace.lookupFirst(keys, limit + 1, new BitSet(), work);
+        var sizes = new long[keys.size()];
+        var isMark = new BitSet();
+        isMark.set(shape.width() - 1);
+        KeyedCursor found = trace.lookupFirst(keys, limit + 1, isMark, work);
         for (WeightedBatch rows = found.next(); rows != null; rows = found.next()) {
             for (int row = 0; row < rows.size(); row++) {
-                sizes[found.keyIndexes()[row]]++;
+                sizes[found.keyIndexes()[row]] += rows.columns()[shape.width() - 1].isTrue(row) ? limit + 1 : 1;
             }
         }
         return KeyMerge.where(keys, key -> sizes[key] > limit);

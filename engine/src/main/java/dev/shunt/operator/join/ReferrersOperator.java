@@ -1,14 +1,17 @@
 package dev.shunt.operator.join;
 
+import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.BatchShape;
 import dev.shunt.batch.Combine;
 import dev.shunt.batch.RowOrder;
+import dev.shunt.batch.WeightedBatch;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreInput;
 import dev.shunt.expression.Expression;
 import dev.shunt.operator.BatchInput;
 import dev.shunt.operator.PartShape;
 import dev.shunt.operator.RowInput;
+import dev.shunt.operator.Sequence;
 import dev.shunt.operator.StoreOperator;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.operator.index.IndexOperator;
@@ -25,6 +28,7 @@ import java.util.Map;
  *
  * <p>Each row has one more column than it was fed with. That is FALSE, except in a key's <em>mark</em>, which is the key, then NULLs, and
  * then TRUE. A second trace counts the rows that each marked key has left out, so that the mark goes with the last of them.
+ * A backfill may {@linkplain CrowdedKeys feed a mark} in the place of as many rows as its weight.
  */
 public final class ReferrersOperator implements StoreOperator {
     private final Store.Index store;
@@ -62,7 +66,44 @@ public final class ReferrersOperator implements StoreOperator {
             Map<String, Trace> before, Map<String, Trace> additions, BitSet columns, RunStore runs, WorkContext work) {
         return additions.isEmpty()
                 ? index.attach(before, additions, runs, work)
-                : new Marking(store, mayUnmark, before, additions, runs, work);
+                : new Marking(store, mayUnmark, before, additions, 0, runs, work);
+    }
+
+    /** If no key has too many rows, as where few facts share one, a first backfill's runs are taken as they are. */
+    @Override
+    public Update attach(Map<String, Trace> before, Map<String, Trace> additions, RunStore runs, WorkContext work) {
+        if (additions.isEmpty()) {
+            return index.attach(before, additions, runs, work);
+        }
+        Trace added = additions.values().iterator().next();
+        var census = new ReferrersCensus(added, store.keyWidth());
+        return new Update() {
+            private Update update;
+            private final BatchCursor steps = Sequence.inTurn(() -> census.take(work), () -> {
+                boolean listsAll = before.isEmpty()
+                        && !census.hasMarks
+                        && census.mostRowsOfAKey <= Marking.limit(store, added.storedRows(), work.sizes());
+                update = listsAll
+                        ? index.attach(before, additions, runs, work)
+                        : new Marking(store, mayUnmark, before, additions, census.rowsLeftOut, runs, work);
+                return update;
+            });
+
+            @Override
+            public WeightedBatch next() {
+                return steps.next();
+            }
+
+            @Override
+            public Map<String, Trace> after() {
+                return update.after();
+            }
+
+            @Override
+            public long rowsLeftOut() {
+                return census.rowsLeftOut;
+            }
+        };
     }
 
     @Override

@@ -28,6 +28,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.OptionalInt;
 import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -38,6 +40,7 @@ class ReferrersOperatorTest {
 
     private WorkContext work = WorkContext.ofNode(64 << 20, Sizes.STANDARD);
     private Map<String, Trace> state = Map.of();
+    private Store.Index store;
     private StoreOperator operator;
     private PartShape part;
 
@@ -46,8 +49,8 @@ class ReferrersOperatorTest {
                 new Flow(new Source.Stored(new StoreId(1)), Expression.TRUE, JoinRig.columns(0, 1, 2), copies),
                 List.of(),
                 OptionalInt.empty());
-        operator = Operators.of(
-                new Store.Index(new StoreId(2), 2, 1, OptionalInt.of(rows), List.of(input), Optional.empty()));
+        store = new Store.Index(new StoreId(2), 2, 1, OptionalInt.of(rows), List.of(input), Optional.empty());
+        operator = Operators.of(store);
         part = operator.inputs(input).getFirst().shape();
     }
 
@@ -71,6 +74,28 @@ class ReferrersOperatorTest {
                 operator.apply(state, Map.of(part.name(), added), new BitSet(), RunStore.HEAP, work);
         assertThat(update.toList()).isEmpty();
         state = update.after();
+    }
+
+    /** As a scan of so many pieces would, each of which gives a run. Returns those. */
+    private Trace backfill(List<Weighted> rows, int pieces) {
+        CrowdedKeys crowded = CrowdedKeys.of(store, rows.size(), work.sizes()).orElseThrow();
+        Trace added = Trace.empty(part.rows());
+        for (List<Weighted> piece : windows(rows, Math.ceilDiv(rows.size(), pieces))) {
+            CrowdedKeys.Tally tally = crowded.new Tally();
+            var fed = new ArrayList<Weighted>();
+            windows(piece, work.sizes().batchRows())
+                    .forEach(batch -> fed.addAll(Batches.rows(Stages.only(tally.listed(Batches.of(batch))))));
+            fed.addAll(Batches.rows(Stages.only(tally.marks())));
+            added = added.insert(Batches.of(fed), work);
+        }
+        StoreOperator.Update update = operator.attach(state, Map.of(part.name(), added), RunStore.HEAP, work);
+        assertThat(update.toList()).isEmpty();
+        state = update.after();
+        return added;
+    }
+
+    private static List<List<Weighted>> windows(List<Weighted> rows, int size) {
+        return rows.stream().gather(Gatherers.windowFixed(size)).toList();
     }
 
     private List<Weighted> rowsOf(long key) {
@@ -101,6 +126,34 @@ class ReferrersOperatorTest {
     }
 
     @Test
+    void aScanFeedsFewRowsOfACrowdedKeyAndAllOfOneThatHasATinyShare() {
+        listAtMost(32, Expression.ONE);
+
+        Trace fed = backfill(
+                LongStream.range(0, 200_000)
+                        .mapToObj(fact -> referrer(1, fact % 2000 == 7 ? 100 : fact % 5, fact))
+                        .toList(),
+                4);
+
+        assertThat(fed.storedRows()).isLessThan(5_000);
+        assertThat(rowsOf(100)).hasSize(100);
+        assertThat(operator.rows(state).storedRows()).isEqualTo(5 + 100);
+    }
+
+    @Test
+    void aBackfillWithoutACrowdedKeyIsWrittenOnce() {
+        listAtMost(256, Expression.ONE);
+
+        Trace fed = backfill(
+                LongStream.range(0, 30_000)
+                        .mapToObj(fact -> referrer(1, fact % 9001, fact))
+                        .toList(),
+                4);
+
+        assertThat(state).isEqualTo(Map.of(part.name(), fed));
+    }
+
+    @Test
     void aKeyThatHasATinyShareOfTheFactsStaysListed() {
         listAtMost(4, Expression.ONE);
         write(referrers(1, 7, 0, 30_000));
@@ -122,6 +175,33 @@ class ReferrersOperatorTest {
 
     static LongStream seeds() {
         return LongStream.range(0, 100);
+    }
+
+    @ParameterizedTest(name = "seed {0}")
+    @MethodSource("seeds")
+    void aBackfillListsOrMarksEachKeyAndAMarkGoesWithItsLastRow(long seed) {
+        var random = new Random(seed);
+        work = WorkContext.ofNode(64 << 20, RandomSizes.of(seed));
+        listAtMost(4, Expression.ONE);
+        int keys = 1 + random.nextInt(60);
+        List<Weighted> rows = LongStream.range(0, 1 + random.nextInt(100))
+                .mapToObj(fact -> referrer(1, random.nextInt(1 + random.nextInt(keys)), fact))
+                .toList();
+
+        backfill(rows, 1 + random.nextInt(5));
+
+        rows.stream()
+                .collect(Collectors.groupingBy(row -> (Long) row.row().get(1)))
+                .forEach((key, all) -> {
+                    assertThat(rowsOf(key)).isIn(List.of(mark(key)), all);
+                    write(all.stream()
+                            .skip(1)
+                            .map(row -> new Weighted(row.row(), -1))
+                            .toList());
+                    assertThat(rowsOf(key)).isIn(List.of(mark(key)), all.subList(0, 1));
+                    write(List.of(new Weighted(all.getFirst().row(), -1)));
+                    assertThat(rowsOf(key)).isEmpty();
+                });
     }
 
     @ParameterizedTest(name = "seed {0}")
