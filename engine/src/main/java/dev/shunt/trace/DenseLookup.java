@@ -17,6 +17,9 @@ import java.util.BitSet;
 final class DenseLookup implements KeyedCursor {
     private static final int ROWS_READ_FOR_A_PROBE = 3;
 
+    /** The same for {@link FirstValues}, where a key is probed in several large runs, and what it finds there is sorted. */
+    private static final int VALUES_READ_FOR_PROBES = 24;
+
     private final Trace trace;
     private final Keys keys;
     private final int limit;
@@ -75,7 +78,9 @@ final class DenseLookup implements KeyedCursor {
         RowOrder byKey = RowOrder.byKey(width);
         byte[] first = byKey.position(KeyMerge.rowsOf(keys), 0);
         byte[] last = byKey.position(KeyMerge.rowsOf(keys), keys.size() - 1);
-        long most = (long) ROWS_READ_FOR_A_PROBE * keys.size();
+        boolean onlyFirsts = limit == 1 && FirstValues.suits(trace.shape(), width);
+        long most = (long) keys.size()
+                * (onlyFirsts && !hasMainRun(trace) ? VALUES_READ_FOR_PROBES : ROWS_READ_FOR_A_PROBE);
         long inOldest = oldest.rowsBefore(oldest.blockOf(order, EncodedKeys.of(last)))
                 - oldest.rowsBefore(oldest.blockOf(order, EncodedKeys.of(first)));
         PositionRange rest = PositionRange.ALL.from(first);
@@ -86,8 +91,12 @@ final class DenseLookup implements KeyedCursor {
         }
         var withKey = (BitSet) columns.clone();
         withKey.set(0, width);
-        return new DenseLookup(
-                trace, keys, limit, columns, new RangeCursor(trace, between, Integer.MAX_VALUE, withKey, work));
+        var range = new RangeCursor(trace, between, Integer.MAX_VALUE, withKey, work);
+        return new DenseLookup(trace, keys, limit, columns, onlyFirsts ? range.needingOnlyFirsts(width) : range);
+    }
+
+    private static boolean hasMainRun(Trace trace) {
+        return 4 * trace.runs().getFirst().rows() >= 3 * trace.storedRows();
     }
 
     @Override

@@ -19,7 +19,13 @@ final class KeyProbe {
     private final Candidates candidates;
     private final BlockBuffer buffer;
     private final int mostRows;
-    private final int mostRowsOfKey;
+    private final int rowsOfKey;
+    private final int spareRows;
+
+    /** While the oldest run is searched: for each key from {@link #firstKey} on, its rows in the others. Otherwise it is null. */
+    private int[] rowsElsewhere;
+
+    private int firstKey;
 
     /** Whether a key's newest row hides all its others. */
     private final boolean newestSuffices;
@@ -52,12 +58,18 @@ final class KeyProbe {
     private int nextFetched;
     private int fetchedCount;
 
-    /** Both limits hold for each run. */
-    KeyProbe(Trace trace, Keys keys, int mostRows, int mostRowsOfKey, BlockBuffer buffer) {
+    /**
+     * The limits hold for each run.
+     *
+     * @param spareRows how many more of a key's rows are taken in case some cancel. The oldest run of a multiset as a rule has
+     *     nearly all rows, and no retraction. It is then searched last, and gives no more of those than the others have rows
+     */
+    KeyProbe(Trace trace, Keys keys, int mostRows, int rowsOfKey, int spareRows, BlockBuffer buffer) {
         this.trace = trace;
         this.keys = keys;
         this.mostRows = mostRows;
-        this.mostRowsOfKey = mostRowsOfKey;
+        this.rowsOfKey = rowsOfKey;
+        this.spareRows = spareRows;
         this.buffer = buffer;
         candidates = new Candidates(keys, Math.min(mostRows, keys.size()));
         search = new KeySearch(trace.shape().order(), candidates);
@@ -83,8 +95,13 @@ final class KeyProbe {
             wanted[place] = from + place;
         }
         List<Run> runs = trace.runs();
+        boolean savesSpares = spareRows > 0
+                && trace.shape().combine() instanceof Combine.AddWeights
+                && runs.getFirst().retractions() == 0;
+        firstKey = from;
         for (int index = 0; index < runs.size() && count > 0; index++) {
-            Run run = runs.get(newestSuffices ? runs.size() - 1 - index : index);
+            Run run = runs.get(newestSuffices || savesSpares ? runs.size() - 1 - index : index);
+            rowsElsewhere = savesSpares && index == runs.size() - 1 ? rowsFoundOfEach(until - from) : null;
             int before = size;
             if (run.rows() > 0) {
                 System.arraycopy(wanted, 0, candidates.indexes, 0, count);
@@ -101,6 +118,14 @@ final class KeyProbe {
         }
         var found = new FoundRows(trace.shape(), pieces, rows);
         return untilKey == until ? found : withoutLaterKeys(found);
+    }
+
+    private int[] rowsFoundOfEach(int keyCount) {
+        var counts = new int[keyCount];
+        for (int row = 0; row < size; row++) {
+            counts[keyOfRow[row] - firstKey]++;
+        }
+        return counts;
     }
 
     /** Asks the disk for the blocks of many keys in all cold runs at once, so that their waits overlap. */
@@ -157,7 +182,7 @@ final class KeyProbe {
     /** Returns false if the run's rows, from {@code first} on, would be too many with this key's. */
     private boolean take(Run run, int place, int first) {
         int key = candidates.indexes[place];
-        int left = mostRowsOfKey;
+        int left = rowsOfKey + (rowsElsewhere == null ? spareRows : Math.min(spareRows, rowsElsewhere[key - firstKey]));
         for (int index = candidates.blocks[place]; ; index++) {
             if ((place >= searchedUntil || index != blockIndex) && !enterBlock(run, index, place)) {
                 return false;

@@ -56,7 +56,7 @@ final class LookupCursor implements KeyedCursor {
         int spare = trace.runs().size() == 1 ? 0 : Math.min(SPARE_ROWS, NO_LIMIT - limit);
         // Spare rows are not given, so a step can find more than a batch.
         int mostRows = batchRows + batchRows * spare / Math.max(1, limit);
-        probe = new KeyProbe(trace, keys, mostRows, limit + spare, buffer);
+        probe = new KeyProbe(trace, keys, mostRows, limit, spare, buffer);
         nextKey = trace.runs().isEmpty() || limit == 0 ? keys.size() : 0;
     }
 

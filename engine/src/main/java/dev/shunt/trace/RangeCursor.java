@@ -52,6 +52,10 @@ final class RangeCursor implements BatchCursor {
     private Skipper skipper;
 
     private boolean keepsTombstones = true;
+
+    /** Negative if all rows are wanted. */
+    private int widthOfFirsts = -1;
+
     private int stepRows;
     private BatchCursor ready = () -> null;
 
@@ -77,6 +81,15 @@ final class RangeCursor implements BatchCursor {
     /** Lets it leave out some of the tombstones, for a reader that drops them. It comes before the first step. */
     RangeCursor needingNoTombstones() {
         keepsTombstones = false;
+        return this;
+    }
+
+    /**
+     * Lets it leave out rows that follow one of positive weight with the same key, for a reader that drops them. It comes before the
+     * first step. The key must {@linkplain FirstValues#suits suit}, and be among the columns.
+     */
+    RangeCursor needingOnlyFirsts(int keyWidth) {
+        widthOfFirsts = keyWidth;
         return this;
     }
 
@@ -159,7 +172,10 @@ final class RangeCursor implements BatchCursor {
             return found.decode(columns);
         }
         found.decodeWithKeys(columns);
-        WeightedBatch spliced = Splice.trySum(trace.shape(), found, columns, keepsTombstones);
-        return spliced == null ? found.sum(columns).rows() : spliced;
+        WeightedBatch quick = Splice.trySum(trace.shape(), found, columns, keepsTombstones);
+        if (quick == null && widthOfFirsts >= 0) {
+            quick = FirstValues.trySum(trace.shape(), widthOfFirsts, found, columns);
+        }
+        return quick == null ? found.sum(columns).rows() : quick;
     }
 }

@@ -6,7 +6,6 @@ import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vectors;
 import java.util.Arrays;
-import java.util.stream.IntStream;
 
 /**
  * Rearranges rows within their own arrays, which nobody else may have yet. Long stretches keep their order and move as a whole, and single rows are
@@ -62,16 +61,27 @@ final class RowMoves {
         if (stretches > size / LEAST_ROWS_OF_A_STRETCH) {
             return rows.select(allSources(), size);
         }
-        order = IntStream.concat(
-                        IntStream.range(0, stretches).filter(stretch -> to[stretch] < from[stretch]),
-                        IntStream.range(0, stretches)
-                                .map(index -> stretches - 1 - index)
-                                .filter(stretch -> to[stretch] > from[stretch]))
-                .toArray();
+        order = orderOfMoves();
         var columns = new Vector[rows.columns().length];
         Arrays.setAll(columns, column -> rows.columns()[column] == null ? null : apply(rows.columns()[column]));
         apply(rows.weights());
         return new WeightedBatch(columns, rows.weights(), size);
+    }
+
+    private int[] orderOfMoves() {
+        var moving = new int[stretches];
+        int count = 0;
+        for (int stretch = 0; stretch < stretches; stretch++) {
+            if (to[stretch] < from[stretch]) {
+                moving[count++] = stretch;
+            }
+        }
+        for (int stretch = stretches - 1; stretch >= 0; stretch--) {
+            if (to[stretch] > from[stretch]) {
+                moving[count++] = stretch;
+            }
+        }
+        return Arrays.copyOf(moving, count);
     }
 
     private int[] allSources() {
