@@ -17,6 +17,7 @@ import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.RankLimits;
 import dev.shunt.planner.wiring.StoredCopies;
 import dev.shunt.planner.wiring.Stores;
+import dev.shunt.planner.wiring.UnmatchedTotals;
 import dev.shunt.planner.wiring.UsedCalls;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -138,7 +139,7 @@ public final class Transition {
         steps.forEach(step -> limits.admit(step.during()));
         limits.applyTo(meanwhile.circuit());
         during = new Lowering(
-                        meanwhile.circuit(),
+                        UnmatchedTotals.bySubtraction(meanwhile.circuit(), running),
                         running,
                         reuse::nextNumber,
                         featureLevel,
