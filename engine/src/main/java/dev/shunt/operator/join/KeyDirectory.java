@@ -30,7 +30,7 @@ final class KeyDirectory {
         this.size = size;
         Vector[] columns = size == 0 ? new Vector[0] : keys.get();
         if (columns.length == 1 && columns[0] instanceof Vector.Longs single) {
-            longs = new LongDirectory(single.values(), size);
+            longs = LongDirectory.of(single.values(), size);
             form = single.form();
             heapBytes = longs.heapBytes();
         } else {

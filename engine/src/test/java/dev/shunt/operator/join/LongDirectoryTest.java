@@ -9,6 +9,8 @@ import java.util.HashMap;
 import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LongDirectoryTest {
     @Test
@@ -35,11 +37,33 @@ class LongDirectoryTest {
             var nulls = new boolean[wanted.length];
             nulls[0] = true;
             expected[0] = -1;
-            assertThat(new LongDirectory(keys, keys.length)
+            assertThat(LongDirectory.of(keys, keys.length)
                             .find(new Vector.Longs(LongForm.INTEGER, wanted, nulls), wanted.length))
                     .as("seed " + seed)
                     .isEqualTo(expected);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {Long.MIN_VALUE, -700, 0, Long.MAX_VALUE - 999})
+    void keysThatLieCloseTogetherAreFoundInABitmap(long first) {
+        var random = new Random(first);
+        long[] keys = LongStream.range(0, 1000)
+                .filter(offset -> offset % 999 == 0 || offset / 100 == 4 || (offset < 600 && random.nextInt(9) == 0))
+                .map(offset -> first + offset)
+                .toArray();
+        long[] wanted = LongStream.concat(
+                        LongStream.range(-99, 1099).map(offset -> first + offset),
+                        LongStream.of(Long.MIN_VALUE, Long.MAX_VALUE, first + (1L << 37)))
+                .toArray();
+
+        LongDirectory directory = LongDirectory.of(keys, keys.length);
+
+        assertThat(directory).isInstanceOf(BitmapDirectory.class);
+        assertThat(directory.find(new Vector.Longs(LongForm.INTEGER, wanted, null), wanted.length))
+                .isEqualTo(Arrays.stream(wanted)
+                        .mapToInt(key -> Math.max(-1, Arrays.binarySearch(keys, key)))
+                        .toArray());
     }
 
     @Test
@@ -48,6 +72,6 @@ class LongDirectoryTest {
         long[] keys = LongStream.range(0, 16_000_000)
                 .filter(_ -> random.nextInt(160) == 0)
                 .toArray();
-        assertThat(new LongDirectory(keys, keys.length).heapBytes()).isLessThan(4L * keys.length);
+        assertThat(LongDirectory.of(keys, keys.length).heapBytes()).isLessThan(4L * keys.length);
     }
 }
