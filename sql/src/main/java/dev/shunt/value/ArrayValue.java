@@ -78,21 +78,14 @@ public record ArrayValue(List<Object> elements) implements Datum {
 
     @Override
     public void writeKey(ByteWriter out) {
-        if (elements instanceof PackedList packed
-                ? packed.bytes().length >= VERY_LONG_BYTES
-                : size() >= VERY_MANY_ELEMENTS) {
-            out.writeBytes(LongKeys.of(this, () -> {
-                var key = new ByteWriter();
-                writeKeysOfElements(key);
-                return key.toByteArray();
-            }));
-        } else {
-            writeKeysOfElements(out);
-        }
+        elements.forEach(element -> KeyCodec.write(out, element));
     }
 
-    private void writeKeysOfElements(ByteWriter out) {
-        elements.forEach(element -> KeyCodec.write(out, element));
+    /** As a large group gathers. It is worth keeping in its bytes, and not working through again. */
+    public boolean isVeryLong() {
+        return elements instanceof PackedList packed
+                ? packed.bytes().length >= VERY_LONG_BYTES
+                : size() >= VERY_MANY_ELEMENTS;
     }
 
     /** As their keys compare. Two long arrays often differ in one element, and only that is encoded. */

@@ -10,6 +10,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /**
  * A JSONB. A node is null for JSON's null, a {@code String}, a {@code BigDecimal}, a {@code Boolean}, a {@code List} of
@@ -62,6 +63,15 @@ public final class Jsonb implements Datum {
                         yield RowCodec.read(in);
                     }
                 });
+    }
+
+    /** An array that stays in its bytes. No element that is in its own is unpacked for it. There must be one at least. */
+    public static Jsonb packedArrayOf(int size, Stream<Jsonb> elements) {
+        var out = new ByteWriter();
+        out.writeByte(ARRAY);
+        RowCodec.write(out, (long) size);
+        elements.forEach(element -> element.write(out));
+        return read(new ByteReader(out.toByteArray()));
     }
 
     static Jsonb readKey(ByteReader in) {

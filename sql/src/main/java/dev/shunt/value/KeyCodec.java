@@ -76,7 +76,11 @@ public final class KeyCodec {
             out.writeLong(bits < 0 ? ~bits : bits ^ Long.MIN_VALUE);
         } else if (value instanceof Datum datum) {
             out.writeByte(DATUM + datum.codec().number());
-            writeEscaped(out, datum.key());
+            if (datum instanceof ArrayValue array && array.isVeryLong()) {
+                out.writeBytes(LongKeys.of(array, () -> escaped(array.key())));
+            } else {
+                writeEscaped(out, datum.key());
+            }
             out.writeByte(END_OF_TEXT);
         } else {
             var interval = (Interval) value;
@@ -276,6 +280,12 @@ public final class KeyCodec {
             found |= (bytes[at] - 2) & ~bytes[at];
         }
         return (found & 0x8080808080808080L) != 0;
+    }
+
+    private static byte[] escaped(byte[] bytes) {
+        var out = new ByteWriter(bytes.length + bytes.length / 2);
+        writeEscaped(out, bytes);
+        return out.toByteArray();
     }
 
     private static void writeEscaped(ByteWriter out, byte[] bytes) {

@@ -105,6 +105,31 @@ class CodecsTest {
 
     @ParameterizedTest
     @MethodSource("kinds")
+    void theKeyOfAVeryLongArrayIsThatOfItsElementsEachTime(Kind kind) {
+        ArrayValue array = ArrayValue.of(Stream.generate(() -> value(kind)).limit(10_000));
+        Object stored = RowCodec.decode(RowCodec.encode(new Object[] {array}))[0];
+
+        for (Object same : List.of(array, stored, array)) {
+            var key = new ByteReader(KeyCodec.encode(List.of(same)));
+            assertThat(KeyCodec.read(key)).isEqualTo(array.canonical());
+            assertThat(key.hasRemaining()).isFalse();
+        }
+    }
+
+    @Test
+    void aJsonArrayThatIsMadeInItsBytesEqualsOneOfNodes() {
+        List<Jsonb> elements =
+                Stream.generate(() -> (Jsonb) value(Kind.JSONB)).limit(1_000).toList();
+        var ofNodes = new Jsonb(elements.stream().map(Jsonb::node).toList());
+
+        Jsonb packed = Jsonb.packedArrayOf(elements.size(), elements.stream());
+
+        assertThat(packed).isEqualTo(ofNodes).hasToString(ofNodes.toString());
+        assertThat(packed.key()).isEqualTo(ofNodes.key());
+    }
+
+    @ParameterizedTest
+    @MethodSource("kinds")
     void keysComeBackCanonical(Kind kind) {
         for (int i = 0; i < 5000; i++) {
             Object value = value(kind);

@@ -208,6 +208,9 @@ public final class Jsons {
             case Jsonb json -> json;
             case String text -> isJson ? JsonText.parse(text) : new Jsonb(text);
             case Boolean truth -> new Jsonb(truth);
+            case ArrayValue array
+            when array.isVeryLong() ->
+                Jsonb.packedArrayOf(array.size(), array.elements().stream().map(element -> of(element, isJson, zone)));
             case ArrayValue array ->
                 new Jsonb(array.elements().stream()
                         .map(element -> of(element, isJson, zone).node())
