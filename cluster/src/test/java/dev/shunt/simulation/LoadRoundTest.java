@@ -101,6 +101,20 @@ class LoadRoundTest implements Observer {
         assertThat(steps).filteredOn(Step.BeginLoadRound.class::isInstance).hasSize(renumbers ? 1 : 0);
     }
 
+    /** As when each computes one large group again, and writes only its result. */
+    @Test
+    void soHasOneWhosePartsCostTheSameAtAnySize() {
+        start(Setup.steady());
+        cluster.network.chargeWork(epoch ->
+                epoch.writes().stream().anyMatch(portion -> portion.filedRows() > 0) ? ofSeconds(1) : Duration.ZERO);
+
+        rehearsal.await(load(1_000));
+        awaitItsEnd();
+
+        assertThat(steps).filteredOn(Step.BeginLoadRound.class::isInstance).hasSize(1);
+        assertThat(steps).filteredOn(Step.AdvanceLoad.class::isInstance).hasSizeLessThan(30);
+    }
+
     @Test
     void aQuickLoadHasNone() {
         start(Setup.steady());

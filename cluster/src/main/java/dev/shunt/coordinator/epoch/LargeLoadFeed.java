@@ -67,7 +67,11 @@ final class LargeLoadFeed {
             var written = new HashMap<StoreId, Long>();
             reports.forEach(
                     report -> report.rowsWritten().forEach((store, rows) -> written.merge(store, rows, Long::sum)));
-            forecast = Optional.of(new LoadForecast(writes.largeLoadRows(), cost.busySeconds(), written));
+            // Beside busy writers all parts take about as long too, and a round would not change that.
+            boolean repeatsItsWork = pace.loads().doPartsCostTheSameAtAnySize()
+                    && pace.window().secondsFor(WriteSize.loggedIn(writes.portions())) < cost.busySeconds() / 4;
+            forecast =
+                    Optional.of(new LoadForecast(writes.largeLoadRows(), cost.busySeconds(), written, repeatsItsWork));
         }
     }
 
@@ -114,7 +118,7 @@ final class LargeLoadFeed {
         LoadForecast last = forecast.orElseThrow();
         forecast = Optional.empty();
         List<StoreId> stores = term.ledger().storesForALoadRound();
-        if (last.fansOutIn(stores)) {
+        if (last.gainsByARoundOf(stores)) {
             long rowsLeft = term.ledger().loads().queuedRows();
             LOG.info(
                     "{} stores take the last {} rows of a large transaction at once, after its tables",

@@ -10,8 +10,9 @@ import java.util.Map;
  * it again. But they cost a few epochs and a checkpoint more, and gain little for stores that the load hardly writes. See journal/large-loads-as-backfills.md.
  *
  * @param rowsWritten by the part's epoch
+ * @param repeatsItsWork whether each part costs about the same at any size, as when it computes one large group again
  */
-record LoadForecast(long partRows, double busySeconds, Map<StoreId, Long> rowsWritten) {
+record LoadForecast(long partRows, double busySeconds, Map<StoreId, Long> rowsWritten, boolean repeatsItsWork) {
     private static final double SECONDS_WORTH_A_ROUND = 3;
 
     /** A few joins and groups write fewer, and cost no more in parts. */
@@ -27,7 +28,11 @@ record LoadForecast(long partRows, double busySeconds, Map<StoreId, Long> rowsWr
         return busySeconds >= PartSize.TARGET_SECONDS / 2 && secondsFor(rowsLeft) >= SECONDS_WORTH_A_ROUND;
     }
 
-    boolean fansOutIn(Collection<StoreId> stores) {
+    boolean gainsByARoundOf(Collection<StoreId> stores) {
+        return !stores.isEmpty() && (repeatsItsWork || fansOutIn(stores));
+    }
+
+    private boolean fansOutIn(Collection<StoreId> stores) {
         return stores.stream()
                         .mapToLong(store -> rowsWritten.getOrDefault(store, 0L))
                         .sum()

@@ -95,6 +95,10 @@ public final class LoadPace {
         return part.isQuick();
     }
 
+    boolean doPartsCostTheSameAtAnySize() {
+        return part.hardlyMatters();
+    }
+
     void largeLoadBegins() {
         part = new PartSize(limits);
     }
