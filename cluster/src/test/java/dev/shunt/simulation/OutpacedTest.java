@@ -33,7 +33,6 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Every two seconds comes a load that is too much for what a migration builds, and that takes it far longer. */
 class OutpacedTest implements Observer {
@@ -340,10 +339,6 @@ class OutpacedTest implements Observer {
     }
 
     @Test
-    @ExpectedToFail(
-            value =
-                    "A migration cannot draw level with heavy writes that are the ingest, if each catch-up outlasts a pause and a gap",
-            withExceptions = AssertionError.class)
     void itEndsThenToo() {
         eachOfItsTwoStagesTakes(ofSeconds(7));
         repeat(() -> heavy(1), ofSeconds(1), heavyWaits);

@@ -16,10 +16,14 @@ import java.util.Set;
  *
  * <p>Ingest must not stop for a migration, so a pause has 7 s of credit. If the first was too short, and the suspects are rare,
  * other writes keep the credit of the next ones full for as long as they come at half their usual rate.
+ * But an admitted migration must end. So after three pauses in vain, each has twice the credit of the last.
  */
 final class WriterPause {
     /** A writer's next try must still fit into ten seconds. */
     private static final Duration CREDIT = Duration.ofSeconds(7);
+
+    private static final int SHORT_PAUSES = 3;
+    private static final int MOST_DOUBLINGS = 10;
 
     private static final int REMEMBERED = 1_000;
     private static final int RARE_IS_ONE_IN = 5;
@@ -62,8 +66,12 @@ final class WriterPause {
         earnedByAWrite = stopsIngest || tooShort == 0
                 ? Duration.ZERO
                 : now.minus(recent.getFirst().at).multipliedBy(2).dividedBy(recent.size());
-        until = Optional.of(now.plus(CREDIT));
+        until = Optional.of(now.plus(credit()));
         return Optional.of(threshold);
+    }
+
+    private Duration credit() {
+        return CREDIT.multipliedBy(1L << Math.clamp(tooShort - SHORT_PAUSES + 1L, 0, MOST_DOUBLINGS));
     }
 
     boolean isOn() {
@@ -85,7 +93,7 @@ final class WriterPause {
             recent.removeFirst();
         }
         if (catchingUp) {
-            until = until.map(end -> Collections.min(List.of(end.plus(earnedByAWrite), now.plus(CREDIT))));
+            until = until.map(end -> Collections.min(List.of(end.plus(earnedByAWrite), now.plus(credit()))));
         }
     }
 
