@@ -381,7 +381,7 @@ public final class Ledger implements LogApplier {
                 yield isCurrent ? Verdict.APPLIED : Verdict.VOID;
             }
             case Step.Place(Placement placement) -> moveTo(Optional.of(state.placed(placement)));
-            case Step.StartGeneration step -> moveTo(state.start(step));
+            case Step.StartGeneration step -> start(step);
             case Step.SkipGenerations(long upTo) -> moveTo(state.skipGenerations(upTo));
             case Step.AdoptSemantics step -> {
                 semantics = Optional.of(step);
@@ -429,6 +429,12 @@ public final class Ledger implements LogApplier {
             }
             case Step.CountRefusals(int count) -> moveTo(Optional.of(state.journalled(journal.refused(count))));
         };
+    }
+
+    private Verdict start(Step.StartGeneration step) {
+        Verdict verdict = moveTo(state.start(step));
+        setAside = verdict.applied() ? setAside.replayedFrom(state.checkpoint().point()) : setAside;
+        return verdict;
     }
 
     private Verdict begin(Step.BeginImport step) {
@@ -488,7 +494,7 @@ public final class Ledger implements LogApplier {
     /** Shards that are beyond the freeze, in the middle of a transaction, can come back to it only from a checkpoint. */
     private Verdict setAside(Step.SetAsideStores step) {
         SetAsides earlier = setAside;
-        setAside = setAside.with(step, state, interim.isEmpty());
+        setAside = setAside.with(step, state, FreezePoint.of(state, interim, twinned, step.after(), featureLevel()));
         Optional<Step.Abort> inTime = step.after().filter(abort -> !setAside.stopsBefore(abort.point(), earlier));
         Journal journal = state.journal();
         return moveTo(Optional.of(state.goingOnAfter(inTime)

@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -27,7 +28,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -90,17 +90,19 @@ public record SetAsides(List<SetAside> all) {
                 stores.put(store.id(), store.shapeFor(store.id()));
             }
         }
-        BiConsumer<StoreId, StoreId> addImage =
-                (origin, image) -> stores.put(image, Stores.imageOf(live.get(origin), image));
         for (SetAside group : all) {
             group.freeze().ifPresent(freeze -> {
                 group.stores().stream()
                         .filter(id -> live.containsKey(id) && !behind.containsKey(id) && !group.isBehind())
                         .forEach(id -> stores.put(id, live.get(id).shapeFor(id)));
-                freeze.images().forEach(addImage);
+                freeze.images()
+                        .forEach((origin, image) ->
+                                stores.put(image, Stores.imageOf(live.get(origin), freeze.imagedFrom(origin), image)));
             });
         }
-        Behind.among(all).forEach(group -> group.imagesAtItsEnd().forEach(addImage));
+        Behind.among(all)
+                .forEach(group -> group.imagesAtItsEnd()
+                        .forEach((origin, image) -> stores.put(image, Stores.imageOf(live.get(origin), image))));
         return new Dataflow(List.copyOf(stores.values()));
     }
 
@@ -109,6 +111,12 @@ public record SetAsides(List<SetAside> all) {
         List<StoreId> rebuilt = nextToBuild(journal).stream()
                 .flatMap(group -> group.stores().stream())
                 .toList();
+        return plan(planner, journal, desired, options, rebuilt);
+    }
+
+    /** The same, if it is these stores that are to be built again. */
+    public Plan plan(
+            Planner planner, Journal journal, List<SourceFile> desired, PlanOptions options, List<StoreId> rebuilt) {
         return FilledColumns.planAround(
                 journal.spentSlots(),
                 journal.live(),
@@ -226,28 +234,73 @@ public record SetAsides(List<SetAside> all) {
      * After a heavy write, stores fall behind if they can. If they were behind already, their round ends before that write. If even that
      * has failed, they give up their rows, though not the images.
      */
-    SetAsides with(Step.SetAsideStores step, ClusterState state, boolean frontierIsLatest) {
+    SetAsides with(Step.SetAsideStores step, ClusterState state, Optional<FreezePoint> latest) {
+        Optional<CommitPoint> freezeAt = latest.filter(at -> at.holdsFor(
+                        stoppedBy(step, state.journal()), state.journal().live().catalog()))
+                .map(FreezePoint::point);
         List<SetAside> hit = all.stream()
                 .filter(group -> !Collections.disjoint(group.stores(), step.stores()))
                 .toList();
         boolean mayRun = hit.stream()
                 .allMatch(group ->
                         group.round().filter(round -> round.until().isEmpty()).isPresent());
-        if (step.keepsRows().isPresent() && mayRun && canFreeze(state, frontierIsLatest)) {
-            return leavingBehind(step, state);
+        if (step.keepsRows().isPresent() && mayRun && freezeAt.isPresent()) {
+            return leavingBehind(step, state.journal(), freezeAt.get());
         }
         boolean hitsOnlyBehind = step.stores().stream().allMatch(this::isBehind);
         if (hitsOnlyBehind && !hit.isEmpty() && step.cause() == SetAside.Cause.HEAVY_WRITE) {
             return withoutRowsOf(group -> hit.contains(group.group()));
         }
-        return adding(step, state, frontierIsLatest).withoutRowsOf(_ -> false);
+        SetAsides next = adding(step, state, freezeAt);
+        if (latest.isPresent() && next.all.size() > all.size()) {
+            SetAside added = next.all.getLast();
+            next = next.replacing(added, Optional.of(frozenAtTwins(added, latest.get(), state.journal())));
+        }
+        return next.withoutRowsOf(_ -> false);
     }
 
-    /** The shards can go back to the published point unless a checkpoint has passed it, in a long transaction, or reads have. */
-    private static boolean canFreeze(ClusterState state, boolean frontierIsLatest) {
-        return frontierIsLatest
-                && state.journal().freeze().isEmpty()
-                && state.published().point().covers(state.checkpoint().point());
+    /** The views of a new group that a large load reaches answer as reads last saw them, without the load, until they are built again. */
+    private SetAside frozenAtTwins(SetAside group, FreezePoint at, Journal journal) {
+        if (group.freeze().isPresent()
+                || group.cause() != SetAside.Cause.HEAVY_WRITE
+                || at.twins().isEmpty()) {
+            return group;
+        }
+        GraphVersion live = journal.live();
+        Freeze freeze = freeze(
+                group,
+                view -> at.holdsByTwinsFor(view, live.catalog()),
+                Optional.of(List.of()),
+                live,
+                at.point(),
+                new AtomicInteger(journal.firstFreeNumber()));
+        var twins = new LinkedHashMap<StoreId, StoreId>();
+        freeze.images().keySet().stream()
+                .filter(at.twins()::containsKey)
+                .forEach(store -> twins.put(store, at.twins().get(store)));
+        return freeze.views().isEmpty() || !Collections.disjoint(group.stores(), at.ofRebuild())
+                ? group
+                : group.with(Optional.of(new Freeze(
+                        at.point(), freeze.views(), freeze.images(), freeze.dueAtMillis(), Optional.of(twins))));
+    }
+
+    /** For a generation that starts at this point. It could not take images of twins again, as those have gone. */
+    SetAsides replayedFrom(CommitPoint checkpoint) {
+        return new SetAsides(all.stream()
+                .map(group -> group.with(group.freeze()
+                        .filter(freeze ->
+                                freeze.twins().isEmpty() || !freeze.point().covers(checkpoint))))
+                .toList());
+    }
+
+    /** All below the blamed stores, and the groups that have any of those. */
+    private Set<StoreId> stoppedBy(Step.SetAsideStores step, Journal journal) {
+        Set<StoreId> below = Downstream.of(blamedBy(step, journal).toList(), journal.possibleDataflows());
+        var stopped = new HashSet<>(below);
+        all.stream()
+                .filter(group -> !Collections.disjoint(group.stores(), below))
+                .forEach(group -> stopped.addAll(group.stores()));
+        return stopped;
     }
 
     /** An epoch from before a swap may blame the index that has become a table since. No table can be computed again. */
@@ -257,8 +310,7 @@ public record SetAsides(List<SetAside> all) {
                         .noneMatch(table -> table.store().id().equals(store)));
     }
 
-    private SetAsides leavingBehind(Step.SetAsideStores step, ClusterState state) {
-        Journal journal = state.journal();
+    private SetAsides leavingBehind(Step.SetAsideStores step, Journal journal, CommitPoint point) {
         Set<StoreId> taken =
                 all.stream().flatMap(group -> group.stores().stream()).collect(Collectors.toSet());
         Set<StoreId> fresh = Downstream.of(
@@ -271,8 +323,9 @@ public record SetAsides(List<SetAside> all) {
                                     && round.stores().stream()
                                             .anyMatch(store -> fresh.contains(store)
                                                     || step.stores().contains(store))
-                            ? round.endingAt(Optional.of(freeze(group, Optional.of(round.stores()), state, numbers)
-                                    .dueAt(step.atMillis())))
+                            ? round.endingAt(Optional.of(
+                                    freeze(group, Optional.of(round.stores()), journal.live(), point, numbers)
+                                            .dueAt(step.atMillis())))
                             : round)));
         }
         if (!fresh.isEmpty()) {
@@ -283,7 +336,7 @@ public record SetAsides(List<SetAside> all) {
                             .filter(store -> inForce.contains(store) && !taken.contains(store))
                             .toList())
                     .filter(stores -> !stores.isEmpty() && Behind.areAsLive(stores, journal));
-            groups.add(added.with(Optional.of(freeze(added, own, state, numbers)))
+            groups.add(added.with(Optional.of(freeze(added, own, journal.live(), point, numbers)))
                     .in(own.map(stores -> new SetAside.Round(numbers.getAndIncrement(), stores, Optional.empty()))));
         }
         return new SetAsides(groups).withoutRowsOf(_ -> false);
@@ -339,7 +392,7 @@ public record SetAsides(List<SetAside> all) {
      * Adds a group, whose images take numbers from the journal's first free one on. If its stores were set aside before,
      * then even the replay up to their freeze has failed, or their rebuild was refused, so it replaces that group.
      */
-    private SetAsides adding(Step.SetAsideStores step, ClusterState state, boolean frontierIsLatest) {
+    private SetAsides adding(Step.SetAsideStores step, ClusterState state, Optional<CommitPoint> freezeAt) {
         Journal journal = state.journal();
         var roots = new LinkedHashSet<>(blamedBy(step, journal).toList());
         var kept = new ArrayList<SetAside>();
@@ -359,10 +412,14 @@ public record SetAsides(List<SetAside> all) {
         boolean freezes = added.isCatchingUp()
                 && step.cause() != SetAside.Cause.OTHER_SEMANTICS
                 && kept.size() == all.size()
-                && canFreeze(state, frontierIsLatest);
+                && freezeAt.isPresent();
         if (freezes) {
-            added = added.with(
-                    Optional.of(freeze(added, Optional.empty(), state, new AtomicInteger(journal.firstFreeNumber()))));
+            added = added.with(Optional.of(freeze(
+                    added,
+                    Optional.empty(),
+                    journal.live(),
+                    freezeAt.get(),
+                    new AtomicInteger(journal.firstFreeNumber()))));
         } else {
             // A replay could not bring these to their freeze without the stores that have just been given up.
             SetAside lost = added;
@@ -383,7 +440,7 @@ public record SetAsides(List<SetAside> all) {
      * stand, unless they need a store of another group.
      */
     SetAsides withStopped(Step.SetAsideStores step, ClusterState state, Optional<Freeze> ofRebuild) {
-        var groups = new ArrayList<>(adding(step, state, false).all);
+        var groups = new ArrayList<>(adding(step, state, Optional.empty()).all);
         if (ofRebuild.isPresent() && groups.size() > all.size()) {
             Freeze freeze = ofRebuild.get();
             SetAside added = groups.removeLast();
@@ -465,17 +522,30 @@ public record SetAsides(List<SetAside> all) {
                 .toList();
         var images = new LinkedHashMap<>(freeze.images());
         images.keySet().retainAll(storesNow.keySet());
-        return new Freeze(freeze.point(), views, images, freeze.dueAtMillis());
+        return new Freeze(freeze.point(), views, images, freeze.dueAtMillis(), freeze.twins());
+    }
+
+    private Freeze freeze(
+            SetAside group,
+            Optional<List<StoreId>> catchingUp,
+            GraphVersion live,
+            CommitPoint point,
+            AtomicInteger numbers) {
+        return freeze(group, _ -> true, catchingUp, live, point, numbers);
     }
 
     /**
-     * At the published point, of those views that no other group has stopped before.
+     * Of those wanted views that no other group has stopped before.
      *
      * @param catchingUp the stores that are to move on, and so need images of themselves and of their sources
      */
     private Freeze freeze(
-            SetAside group, Optional<List<StoreId>> catchingUp, ClusterState state, AtomicInteger numbers) {
-        GraphVersion live = state.journal().live();
+            SetAside group,
+            Predicate<String> wanted,
+            Optional<List<StoreId>> catchingUp,
+            GraphVersion live,
+            CommitPoint point,
+            AtomicInteger numbers) {
         List<SetAside> others =
                 all.stream().filter(other -> !other.equals(group)).toList();
         var views = new ArrayList<String>();
@@ -484,7 +554,7 @@ public record SetAsides(List<SetAside> all) {
                 store -> images.computeIfAbsent(store, _ -> new StoreId(numbers.getAndIncrement()));
         for (String name : Downstream.views(group.stores(), live.catalog())) {
             Catalog.Readable view = live.catalog().relations().get(name);
-            if (others.stream().noneMatch(other -> other.affects(view))) {
+            if (wanted.test(name) && others.stream().noneMatch(other -> other.affects(view))) {
                 views.add(name);
                 Stream<StoreId> clock = live.catalog()
                         .clockStoresOf(view)
@@ -497,7 +567,7 @@ public record SetAsides(List<SetAside> all) {
             }
         }
         catchingUp.ifPresent(stores -> Behind.sourcesOf(stores, live.dataflow()).forEach(addImage));
-        return new Freeze(state.published().point(), List.copyOf(views), images, group.sinceMillis());
+        return new Freeze(point, List.copyOf(views), images, group.sinceMillis());
     }
 
     private static List<StoreId> storesOf(SetAside group) {

@@ -163,12 +163,39 @@ class BehindTest implements Observer {
         rehearsal.await(
                 cluster.operator.addView("extra", "SELECT id * 2 AS k, count(*) AS n FROM orders GROUP BY id * 2"));
         cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(60));
-        rehearsal.enlargeSamples(_ -> true, 1e18);
+        rehearsal.enlargeSamples(this::isNoImage, 1e18);
 
         fallBehind("extra");
         world.runFor(ofSeconds(15));
 
         assertThat(setAside()).singleElement().returns(SetAside.Cause.TOO_LARGE, SetAside::cause);
+    }
+
+    /** Its second copy would not fit, but the write has not made it larger. */
+    @Test
+    void oneThatCouldNotBeBuiltAgainCatchesUp() {
+        start(Setup.steady());
+        cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(20));
+        rehearsal.enlargeSamples(_ -> true, 1e18);
+
+        fallBehind("spread");
+        awaitFreshViews();
+
+        assertThat(steps).noneMatch(Step.GiveUpRound.class::isInstance);
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void itIsBuiltAgainAtOnceIfMostOfItsRowsHaveGone(boolean haveGone) {
+        start(Setup.steady());
+        cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(20));
+        rehearsal.enlargeSamples(store -> !haveGone || !isNoImage(store), 1e7);
+
+        fallBehind("spread");
+        world.runFor(ofSeconds(3));
+
+        assertThat(steps).filteredOn(Step.GiveUpRound.class::isInstance).hasSize(haveGone ? 1 : 0);
+        assertThat(read().rows()).containsKey("spread");
     }
 
     @Test
@@ -228,6 +255,10 @@ class BehindTest implements Observer {
 
     private void write() {
         rehearsal.await(rehearsal.write(List.of(new Put("orders", ++lastOrder, List.of(1, 90, 2), 1))));
+    }
+
+    private boolean isNoImage(StoreId store) {
+        return cluster.state().journal().live().dataflow().storesById().containsKey(store);
     }
 
     private boolean isComputedAgain() {

@@ -941,6 +941,8 @@ class CostlyLoadTest {
         pointOf(client().write(basis, List.of(put("notes", 1, 2))));
         world.runUntil(
                 "the set-aside", PATIENCE, () -> !ledger().setAside().all().isEmpty());
+        int round = ledger().setAside().rounds().getFirst().number();
+        cluster.log.replay(new Entry(cluster.log.term(), new Step.GiveUpRound(round)));
 
         world.runUntil(
                 "the rebuild",

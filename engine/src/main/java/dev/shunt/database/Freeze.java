@@ -2,8 +2,10 @@ package dev.shunt.database;
 
 import dev.shunt.dataflow.Catalog;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.value.Since;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 
 /**
@@ -11,8 +13,23 @@ import java.util.stream.Stream;
  *
  * @param images for each store that they read and that must stay fresh for others, its fork as of that point
  * @param dueAtMillis when they are expected to be fresh again, by the coordinator's clock; only for show
+ * @param twins present if the point is within a large load that reaches the views, and which they lack. The images of these stores are forks of their twins
  */
-public record Freeze(CommitPoint point, List<String> views, Map<StoreId, StoreId> images, long dueAtMillis) {
+public record Freeze(
+        CommitPoint point,
+        List<String> views,
+        Map<StoreId, StoreId> images,
+        long dueAtMillis,
+        @Since(7) Optional<Map<StoreId, StoreId>> twins) {
+    public Freeze(CommitPoint point, List<String> views, Map<StoreId, StoreId> images, long dueAtMillis) {
+        this(point, views, images, dueAtMillis, Optional.empty());
+    }
+
+    /** The store of which this one's image is a fork. */
+    public StoreId imagedFrom(StoreId store) {
+        return twins.map(byOrigin -> byOrigin.get(store)).orElse(store);
+    }
+
     /** How to read a table or view meanwhile, given how its version's catalog does. */
     public Catalog.Readable redirect(String name, Catalog.Readable readable) {
         return views.contains(name) ? readable.over(store -> images.getOrDefault(store, store)) : readable;
@@ -33,7 +50,8 @@ public record Freeze(CommitPoint point, List<String> views, Map<StoreId, StoreId
                 point,
                 Stream.concat(views.stream(), views.stream().map(Catalog::held)).toList(),
                 images,
-                dueAtMillis);
+                dueAtMillis,
+                twins);
     }
 
     /** Whether the other is this one, as some epoch published it. */
@@ -42,7 +60,7 @@ public record Freeze(CommitPoint point, List<String> views, Map<StoreId, StoreId
     }
 
     public Freeze dueAt(long millis) {
-        return new Freeze(point, views, images, millis);
+        return new Freeze(point, views, images, millis, twins);
     }
 
     public String describe(String view) {

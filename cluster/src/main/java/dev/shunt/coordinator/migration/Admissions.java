@@ -7,6 +7,7 @@ import dev.shunt.change.Budget;
 import dev.shunt.coordinator.migration.Estimator.Look;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Spans;
+import dev.shunt.database.SetAside;
 import dev.shunt.estimate.Judge;
 import dev.shunt.ledger.Journal;
 import java.util.List;
@@ -30,6 +31,10 @@ public final class Admissions {
         this.ahead = ahead;
         term = means.term;
         lastPreview = new LastPreview(term);
+    }
+
+    CompletableFuture<Optional<RoundCosts>> costsOf(SetAside behind) {
+        return RoundCosts.of(behind, means);
     }
 
     CompletableFuture<Admission> preview(Journal journal, PlanRequest request) {

@@ -1,13 +1,9 @@
 package dev.shunt.coordinator.migration;
 
-import dev.shunt.admin.Initiator;
-import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
-import dev.shunt.ledger.Journal;
 import dev.shunt.ledger.Step;
-import dev.shunt.planner.Downstream;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -19,15 +15,13 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Nothing estimates a round of catching up, as nearly all are short. But a difference can be far more than the whole, as when a write empties a
- * large join. So a round that goes on is given up once it has taken twice as long as {@code shunt rebuild} of its views should, or at once if that is refused.
+ * Chooses, as a round of catching up begins, whether its stores are better built again. A difference can be far more than the whole, as when
+ * a write empties a large join. The round runs meanwhile. See journal/behind.md.
  */
 final class LongRounds {
     private static final Logger LOG = LoggerFactory.getLogger(LongRounds.class);
-    private static final Duration PATIENCE = Duration.ofSeconds(2);
-
-    /** Retracting every row and inserting it again takes about that. */
-    private static final int TIMES_A_REBUILD = 2;
+    /** Most rounds are over by then, and need no plan and no samples. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
 
     private final LeaderTerm term;
     private final Admissions admissions;
@@ -44,7 +38,14 @@ final class LongRounds {
         rounds().filter(round -> round.until().isPresent())
                 .forEach(round -> hitAgain.add(round.stores().getFirst()));
         noticed.removeIf(round -> groupIn(round).isEmpty());
-        rounds().map(SetAside.Round::number)
+        // The shards have a round's images once an epoch with it is published.
+        Stream.of(term.ledger().latest())
+                .filter(latest ->
+                        latest.epoch().generation() == term.state().generation().number())
+                .flatMap(latest -> latest.setAside().stream())
+                .flatMap(group -> group.round().stream())
+                .map(SetAside.Round::number)
+                .filter(round -> groupIn(round).isPresent())
                 .filter(noticed::add)
                 .forEach(round -> term.loop().schedule(PATIENCE, () -> judge(round)));
     }
@@ -54,39 +55,32 @@ final class LongRounds {
     }
 
     private void judge(int round) {
-        Journal journal = term.state().journal();
-        List<String> views = groupIn(round)
-                .map(group -> Downstream.views(group.stores(), journal.live().catalog()))
-                .orElse(List.of());
-        if (views.isEmpty() || term.hasEnded()) {
-            return;
-        }
-        PlanOptions options = SetAsideRebuilds.OPTIONS.rebuilding(views);
-        term.await(
-                admissions.preview(
-                        journal,
-                        SetAsideRebuilds.request(journal, options, Initiator.SET_ASIDE)
-                                .plan()),
-                admission -> follow(round, admission),
-                failure -> LOG.warn("could not estimate the views {}, which are behind", views, failure));
+        List<SetAside> read =
+                term.ledger().setAside().withViewsIn(term.state().journal().live());
+        groupIn(round)
+                .filter(group -> read.contains(group) && !term.hasEnded())
+                .ifPresent(group -> term.await(
+                        admissions.costsOf(group),
+                        costs -> costs.ifPresentOrElse(known -> choose(round, known), () -> noticed.remove(round)),
+                        failure -> LOG.warn(
+                                "could not estimate the stores {}, which are behind", group.stores(), failure)));
     }
 
-    private void follow(int round, Admission admission) {
-        switch (admission) {
-            case Admission.Refused _ -> groupIn(round).ifPresent(this::giveUp);
-            case Admission.Admitted admitted -> {
-                long millis = (long) (1000
-                                * TIMES_A_REBUILD
-                                * admitted.forecast().estimate().seconds())
-                        - PATIENCE.toMillis();
-                term.loop()
-                        .schedule(
-                                Duration.ofMillis(Math.max(0, millis)),
-                                () -> groupIn(round)
-                                        .filter(this::hasMetOnlyOneHeavyWrite)
-                                        .ifPresent(this::giveUp));
-            }
-            case Admission.MustWait _ -> {}
+    private void choose(int round, RoundCosts costs) {
+        LOG.info(
+                "the stores of round {} would be built in {} s, and in {} s as they were before",
+                round,
+                Math.round(costs.now().estimate().seconds()),
+                Math.round(costs.before().estimate().seconds()));
+        if (costs.outgrowsADisk()) {
+            groupIn(round).ifPresent(this::giveUp);
+        } else if (costs.hasRoomForABuild()) {
+            term.loop()
+                    .schedule(
+                            costs.favoursABuild() ? Duration.ZERO : costs.longestCatchUp(),
+                            () -> groupIn(round)
+                                    .filter(this::hasMetOnlyOneHeavyWrite)
+                                    .ifPresent(this::giveUp));
         }
     }
 
@@ -95,7 +89,6 @@ final class LongRounds {
         return !term.hasEnded() && Collections.disjoint(group.stores(), hitAgain);
     }
 
-    /** Their rebuild is then judged for itself, as it reuses more than {@code shunt rebuild} would. */
     private void giveUp(SetAside group) {
         LOG.warn("the stores {} stop catching up, and are built again", group.stores());
         term.afterwards(

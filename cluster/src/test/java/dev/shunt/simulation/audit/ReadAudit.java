@@ -66,7 +66,9 @@ public final class ReadAudit {
         world.count("read: checked", relation, publication);
 
         freeze.ifPresent(_ -> world.count("read: of a frozen view"));
-        Optional<Tables> tables = writes.at(freeze.map(Freeze::point).orElse(publication.point()));
+        Optional<Tables> tables =
+                freeze.map(Freeze::point).map(writes::asReadAt).orElseGet(() -> writes.at(publication.point()));
+        freeze.flatMap(Freeze::twins).ifPresent(_ -> world.count("read: of a view that is frozen without a load"));
         if (beforeLoad.isPresent() && freeze.isEmpty()) {
             world.count(relation.startsWith(Catalog.held("")) ? "read: of a held version's twins" : "read: of twins");
             tables = tables.map(_ -> writes.withoutLoad(beforeLoad.get(), publication.point()));

@@ -53,10 +53,14 @@ public final class Stores {
 
     /** A fork that is never written, for the views that have stopped. */
     public static Store imageOf(Store origin, StoreId id) {
+        return imageOf(origin, origin.id(), id);
+    }
+
+    /** The same, with the rows of another store that is like the origin. */
+    public static Store imageOf(Store origin, StoreId from, StoreId id) {
         return switch (origin) {
-            case Store.Table table ->
-                new Store.Table(id, table.keyColumns(), table.missingValues(), Optional.of(origin.id()));
-            case Store.Derived derived -> like(derived, id, List.of(), Optional.of(origin.id()));
+            case Store.Table table -> new Store.Table(id, table.keyColumns(), table.missingValues(), Optional.of(from));
+            case Store.Derived derived -> like(derived, id, List.of(), Optional.of(from));
         };
     }
 
