@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -8,15 +9,19 @@ import dev.shunt.change.PlanOptions;
 import dev.shunt.coordinator.term.Limits;
 import dev.shunt.database.SetAside;
 import dev.shunt.dataflow.StoreId;
+import dev.shunt.engine.guard.WorkLimit;
 import dev.shunt.ledger.Ledger;
 import dev.shunt.protocol.Portion;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.client.Client;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.model.Put;
+import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
@@ -26,6 +31,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A view that a write overwhelms beside a large load or a rebuild still answers. The audit judges each read at the point that it names. */
 class BehindBesideOthersTest implements Observer {
@@ -102,6 +108,62 @@ class BehindBesideOthersTest implements Observer {
         restartAll();
 
         settle();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "No replay has the twins of which the images were taken, so the view gives 55000",
+            withExceptions = BrokenPromise.class)
+    void andItAnswersMeanwhile() {
+        start();
+        beginALoadOfCustomers();
+
+        overwhelm("by_region");
+        restartAll();
+
+        long ended = cluster.state().generation().number();
+        until(() -> ledger().latest().epoch().generation() > ended);
+        Client.Reading reading = readOnceSetAside();
+        promised(() -> assertThat(reading.rows()).containsKey("by_region"));
+    }
+
+    @Test
+    void aWriteInTheEpochOfALoadsPartHasAnAllowanceToo() {
+        start();
+        beginALoadOfCustomers();
+        var limits = new ArrayList<WorkLimit>();
+        rehearsal.world.watch(new Observer() {
+            @Override
+            public void handling(NodeProcess receiver, Object request, CompletableFuture<?> reply) {
+                if (request instanceof ToWorker.RunEpoch epoch) {
+                    limits.add(epoch.limit());
+                }
+            }
+        });
+
+        rehearsal.world.runFor(ofSeconds(3));
+
+        assertThat(limits)
+                .isNotEmpty()
+                .allMatch(limit -> limit.allowanceMillis().isPresent());
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "A migration begins again if a write overwhelms live state that it builds on, and all shards replay",
+            withExceptions = BrokenPromise.class)
+    void noShardGoesBackThoughAMigrationBuildsOnTheView() {
+        start();
+        cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(3));
+        rehearsal.await(cluster.operator.begin(
+                Change.ROLL_UP.target(), new PlanOptions(false, false, false, Optional.empty())));
+        rehearsal.world.runFor(ofSeconds(1));
+        long generation = cluster.state().generation().number();
+
+        overwhelm("spread");
+
+        promised(() -> assertThat(cluster.state().generation().number()).isEqualTo(generation));
     }
 
     @Override

@@ -1,5 +1,6 @@
 package dev.shunt.simulation;
 
+import static dev.shunt.testing.BrokenPromise.promised;
 import static java.time.Duration.ofMillis;
 import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -28,6 +29,7 @@ import dev.shunt.simulation.model.Put;
 import dev.shunt.simulation.world.NodeProcess;
 import dev.shunt.simulation.world.Observer;
 import dev.shunt.simulation.world.World;
+import dev.shunt.testing.BrokenPromise;
 import dev.shunt.topology.NodeId;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -40,6 +42,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The stores below a costly large load catch up with it at once. The audit judges each read against the model. */
 class LoadRoundTest implements Observer {
@@ -105,14 +108,50 @@ class LoadRoundTest implements Observer {
     @Test
     void soHasOneWhosePartsCostTheSameAtAnySize() {
         start(Setup.steady());
-        cluster.network.chargeWork(epoch ->
-                epoch.writes().stream().anyMatch(portion -> portion.filedRows() > 0) ? ofSeconds(1) : Duration.ZERO);
+        chargeForEachPart(ofSeconds(1));
 
         rehearsal.await(load(1_000));
         awaitItsEnd();
 
         assertThat(steps).filteredOn(Step.BeginLoadRound.class::isInstance).hasSize(1);
         assertThat(steps).filteredOn(Step.AdvanceLoad.class::isInstance).hasSizeLessThan(30);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A store that a migration uses takes every part of a load",
+            withExceptions = BrokenPromise.class)
+    void soHasOneBelowAHeldVersion() {
+        graph = Definition.PLAIN;
+        start(Setup.steady());
+        rehearsal.await(cluster.operator.begin(graph.toggle(Feature.LARGEST_AMOUNT), OPTIONS.holding(true)));
+        until(() -> !cluster.state().published().held().isEmpty());
+
+        beginARound();
+
+        List<StoreId> stores = ledger().loadRound().orElseThrow().stores();
+        promised(() -> assertThat(stores).contains(storeOf("by_customer")));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A second large transaction waits for the first, though they share no table",
+            withExceptions = BrokenPromise.class)
+    void aLargeLoadOfAnotherTableDoesNotWaitForIt() {
+        start(Setup.steady());
+        beginARound();
+        cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(30));
+
+        CompletableFuture<Outcome> second = client().load(
+                        basis,
+                        IntStream.range(1_000, 1_000 + LARGE_ROWS)
+                                .mapToObj(id -> new Put("counters", id, List.of(1), 1))
+                                .toList());
+        chargeForRows(Duration.ZERO);
+        world.runFor(ofSeconds(15));
+
+        assertThat(ledger().loadRound()).isPresent();
+        promised(() -> assertThat(second).isDone());
     }
 
     @Test
@@ -310,6 +349,11 @@ class LoadRoundTest implements Observer {
     private void chargeForRows(Duration each) {
         cluster.network.chargeWork(epoch -> each.multipliedBy(
                 epoch.writes().stream().mapToLong(Portion::filedRows).sum()));
+    }
+
+    private void chargeForEachPart(Duration time) {
+        cluster.network.chargeWork(
+                epoch -> epoch.writes().stream().anyMatch(portion -> portion.filedRows() > 0) ? time : Duration.ZERO);
     }
 
     private CompletableFuture<Outcome> load(int firstKey) {

@@ -54,9 +54,8 @@ final class Allowances {
         ofRunningEpoch = Duration.ZERO;
         CommitPoint published = term.ledger().latest().point();
         current = current.filter(given -> given.hasFailed && !from.covers(given.until));
-        // A large load's parts are cut by their cost, and older nodes would count a pause against the stores.
-        boolean isTimed = forecast.isUntried()
-                || (term.shape().featureLevel() >= WorkLimit.DEADLINE_LEVEL && writes.largeLoadRows() == 0);
+        // Older nodes would count a pause against the stores.
+        boolean isTimed = forecast.isUntried() || term.shape().featureLevel() >= WorkLimit.DEADLINE_LEVEL;
         if (current.isPresent()) {
             Duration least = forecast.isUntried()
                     ? LEAST
@@ -65,8 +64,9 @@ final class Allowances {
                     .map(given -> Collections.max(List.of(least, given.time.minus(given.spent))));
         }
         if (isTimed && !isReplay) {
-            current = Optional.of(
-                    new Allowance(forecast.end(), term.loop().now(), timeFor(forecast), forecast.isUntried()));
+            // A large load's parts are cut by their cost, which the window does not know.
+            Duration time = writes.largeLoadRows() > 0 ? WorkLimit.LONGEST_ALLOWANCE : timeFor(forecast);
+            current = Optional.of(new Allowance(forecast.end(), term.loop().now(), time, forecast.isUntried()));
         }
         return current.map(given -> given.time);
     }
