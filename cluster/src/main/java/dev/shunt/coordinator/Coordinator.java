@@ -105,7 +105,7 @@ final class Coordinator {
         semantics = new SemanticsKeeper(term, roster);
         lead = new LeadKeeper(term, roster);
         generations = new Generations(term, roster, pace, semantics, lead);
-        prober = new Prober(term, roster, generations::mayStop, generations::shardsDueTo);
+        prober = new Prober(term, roster, generations::mayStop, generations::prospectsOf);
         loads = new LoadKeeper(term, roster, pace);
         writes = new WriteIntake(term, roster, pace, generations, loads);
         locks = new DeleteLocks(term, roster, writes);

@@ -144,7 +144,6 @@ public interface ToWorker {
      * @param mayStop whether this node, which is stopping, has handed over all that it can
      * @param clockNanos the time by which a {@link Lease} is measured
      * @param thirdCopies those of the repairs whose shards two other nodes hold, so that they are elastic work
-     * @param due the shards that this node should lead, once it has read them
      * @param reservedDiskBytes what the running migrations were promised on this node, and have not used yet
      */
     record Probe(
@@ -165,7 +164,7 @@ public interface ToWorker {
             boolean mayStop,
             @Since(Lease.LEVEL) Optional<Long> clockNanos,
             @Since(6) Optional<SortedSet<ShardId>> thirdCopies,
-            @Since(Warmth.LEVEL) Optional<SortedSet<ShardId>> due,
+            @Since(Warmth.LEVEL) Optional<Prospects> prospects,
             @Since(7) Optional<Long> reservedDiskBytes) {}
 
     /**

@@ -1,17 +1,17 @@
 package dev.shunt.replica;
 
 import com.sun.management.OperatingSystemMXBean;
+import dev.shunt.trace.files.CachedFile;
 import java.io.IOException;
-import java.lang.foreign.Arena;
-import java.lang.foreign.MemorySegment;
 import java.lang.management.ManagementFactory;
-import java.nio.ByteBuffer;
-import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.Map;
-import java.util.Set;
-import java.util.function.BooleanSupplier;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
+import java.util.List;
+import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
@@ -24,7 +24,7 @@ import org.slf4j.LoggerFactory;
 final class CacheWarmer {
     private static final Logger LOG = LoggerFactory.getLogger(CacheWarmer.class);
     private static final Pattern AVAILABLE = Pattern.compile("MemAvailable:\\s*(\\d+) kB");
-    private static final int PIECE_BYTES = 256 << 10;
+    private static final int PIECE_BYTES = 1 << 20;
 
     /** A leader that must fetch no more of its pages from the disk keeps the pace. */
     private static final double NEGLIGIBLE_SHARE = 0.02;
@@ -32,14 +32,26 @@ final class CacheWarmer {
     /** Once the node leads, the JVM's buffers and the files that it writes take the rest. */
     private static final double SHARE_THAT_STAYS = 2.0 / 3;
 
-    private interface Missing {
-        void accept(FileChannel file, long offset, int length) throws IOException;
+    /** Lookups soon show which files matter to a leader that was told nothing. */
+    private static final Duration BETWEEN_RANKINGS = Duration.ofSeconds(1);
+
+    /** @param bytes those from its start that are meant */
+    record UsedFile(Path path, long bytes, double lookupsASecond) {
+        double lookupsForAByte() {
+            return lookupsASecond / Math.max(1, bytes);
+        }
     }
 
-    private final BooleanSupplier isCalledOff;
+    interface Turns {
+        /** Waits until so many bytes may be read. False ends the reading. */
+        boolean await(int bytes);
+    }
 
-    CacheWarmer(BooleanSupplier isCalledOff) {
-        this.isCalledOff = isCalledOff;
+    private final Turns turns;
+    private boolean isOver;
+
+    CacheWarmer(Turns turns) {
+        this.turns = turns;
     }
 
     /** Whether files that have been read are all but wholly in memory, and there is room to keep them and those that share it. */
@@ -61,53 +73,76 @@ final class CacheWarmer {
                 available, system.getTotalMemorySize() - Runtime.getRuntime().maxMemory());
     }
 
-    /**
-     * Small files get their room first, as every lookup passes through the newest runs. Returns the bytes that it had to ask for.
-     *
-     * @param sizes all the files that share the room, of which the others are in use already
-     */
-    long read(Set<Path> wanted, Map<Path, Long> sizes, long roomBytes) {
-        var buffer = ByteBuffer.allocateDirect(PIECE_BYTES);
+    /** Those that fit, the busiest for their size first. Of those that are not known to be used, small ones have the newest runs. */
+    static List<UsedFile> within(long roomBytes, List<UsedFile> files) {
+        var fitting = new ArrayList<UsedFile>();
         long left = roomBytes;
-        long bytesRead = 0;
-        for (var file :
-                sizes.entrySet().stream().sorted(Map.Entry.comparingByValue()).toList()) {
-            if (left > 0 && wanted.contains(file.getKey())) {
-                bytesRead += forEachMissing(
-                        file.getKey(),
-                        left,
-                        (channel, offset, length) -> channel.read(buffer.clear().limit(length), offset));
+        for (UsedFile file : files.stream()
+                .sorted(Comparator.comparingDouble(UsedFile::lookupsForAByte)
+                        .reversed()
+                        .thenComparingLong(UsedFile::bytes))
+                .toList()) {
+            if (left > 0) {
+                fitting.add(new UsedFile(file.path, Math.min(left, file.bytes), file.lookupsASecond));
             }
-            left -= file.getValue();
+            left -= file.bytes;
+        }
+        return fitting;
+    }
+
+    /** Returns the bytes that were missing. The order may change meanwhile, but files that are made meanwhile are in memory anyway. */
+    long read(Supplier<List<UsedFile>> ranking) {
+        List<UsedFile> ranked = ranking.get();
+        var unread = new HashSet<>(ranked.stream().map(UsedFile::path).toList());
+        long rankedAt = System.nanoTime();
+        long bytesRead = 0;
+        for (int next = 0; next < ranked.size() && !isOver; ) {
+            UsedFile file = ranked.get(next++);
+            if (unread.remove(file.path)) {
+                bytesRead += forEachMissing(file, (cached, offset, length, missing) -> {
+                    isOver = !turns.await(missing);
+                    if (!isOver) {
+                        cached.bringIn(offset, length);
+                    }
+                    return !isOver;
+                });
+                if (System.nanoTime() - rankedAt > BETWEEN_RANKINGS.toNanos()) {
+                    ranked = ranking.get();
+                    rankedAt = System.nanoTime();
+                    next = 0;
+                }
+            }
         }
         return bytesRead;
     }
 
     /** Asks the system, since it may have dropped what was read. */
-    long bytesNotInMemory(Set<Path> files) {
-        return files.stream()
-                .mapToLong(file -> forEachMissing(file, Long.MAX_VALUE, (_, _, _) -> {}))
-                .sum();
+    static long missingBytes(UsedFile file) {
+        return forEachMissing(file, (_, _, _, _) -> true);
     }
 
-    /** Returns their bytes. The mapping is only asked, and never touched. */
-    private long forEachMissing(Path file, long mostBytes, Missing pieces) {
-        long missing = 0;
-        try (var channel = FileChannel.open(file);
-                var arena = Arena.ofConfined()) {
-            long size = Math.min(channel.size(), mostBytes);
-            MemorySegment mapped = channel.map(FileChannel.MapMode.READ_ONLY, 0, size, arena);
-            for (long offset = 0; offset < size && !isCalledOff.getAsBoolean(); offset += PIECE_BYTES) {
+    private interface Pieces {
+        /** False ends the search, and leaves this piece out of the count. */
+        boolean accept(CachedFile file, long offset, int length, int missingBytes) throws IOException;
+    }
+
+    /** Returns their missing bytes. */
+    private static long forEachMissing(UsedFile file, Pieces pieces) {
+        long total = 0;
+        try (var cached = new CachedFile(file.path)) {
+            long size = Math.min(cached.size(), file.bytes);
+            for (long offset = 0; offset < size; offset += PIECE_BYTES) {
                 int length = (int) Math.min(PIECE_BYTES, size - offset);
-                if (!mapped.asSlice(offset, length).isLoaded()) {
-                    pieces.accept(channel, offset, length);
-                    missing += length;
+                int missing = (int) cached.missingBytes(offset, length);
+                if (missing > 0 && !pieces.accept(cached, offset, length, missing)) {
+                    break;
                 }
+                total += missing;
             }
         } catch (IOException e) {
             // A checkpoint may have deleted it. Damage is left to those who use or scrub the file.
-            LOG.debug("could not read {} ahead", file, e);
+            LOG.debug("could not read {} ahead", file.path, e);
         }
-        return missing;
+        return total;
     }
 }

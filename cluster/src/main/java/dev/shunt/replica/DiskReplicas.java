@@ -18,14 +18,12 @@ import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
 import dev.shunt.trace.RunFormat;
-import dev.shunt.trace.files.RunFile;
 import dev.shunt.transport.Transport;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -40,13 +38,9 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** A node's replicas, in one folder that nothing else uses. */
 public final class DiskReplicas implements ShardReplicas, AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(DiskReplicas.class);
     private static final Duration RETRY_INTERVAL = Duration.ofSeconds(30);
     private static final Pattern SHARD_FOLDER = Pattern.compile("shard-(\\d{1,9})");
     private static final double UNSAVED_SHARE = 0.6;
@@ -61,6 +55,7 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     private final Resources resources;
     private final Map<ShardId, Replica> replicas = new ConcurrentSkipListMap<>();
     private final FileServer server;
+    private final ShardCache cache;
     private final RoomForCopies room;
     private final Saves saves;
     private final Repairs repairs;
@@ -98,10 +93,11 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
             throw new UncheckedIOException("Cannot open the replicas in " + folder, e);
         }
         server = new FileServer(transport, executor);
+        cache = new DiskCache(transport, replicas, executor);
         room = new RoomForCopies(
                 resources.states().disk(),
                 shard -> replica(shard).hasData(),
-                () -> replicas.keySet().stream().mapToLong(this::bytesOf).max().orElse(0));
+                () -> replicas.keySet().stream().mapToLong(cache::bytesOf).max().orElse(0));
         saves = new Saves(transport, resources, server, this::replica, threads, room);
         repairs = new Repairs(transport, resources, server, room, this::replica);
         salvage = new Salvage(transport, server, shard -> Optional.ofNullable(replicas.get(shard)));
@@ -143,47 +139,8 @@ public final class DiskReplicas implements ShardReplicas, AutoCloseable {
     }
 
     @Override
-    public long bytesOf(ShardId shard) {
-        return filesOf(shard).mapToLong(RunFile::bytes).sum();
-    }
-
-    @Override
-    public CompletableFuture<Boolean> readAhead(Set<ShardId> shards, Set<ShardId> sharing) {
-        var inMemory = new CompletableFuture<Boolean>();
-        var warmer = new CacheWarmer(() -> inMemory.isDone() || executor.isShutdown());
-        return inMemory.completeAsync(() -> readAhead(warmer, shards, sharing), executor);
-    }
-
-    private boolean readAhead(CacheWarmer warmer, Set<ShardId> shards, Set<ShardId> sharing) {
-        long began = System.nanoTime();
-        long room = CacheWarmer.roomInMemory();
-        long read = warmer.read(sizesOf(shards).keySet(), sizesOf(sharing), room);
-        long missing = warmer.bytesNotInMemory(sizesOf(shards).keySet());
-        if (read + missing > 0) {
-            LOG.info(
-                    "read {} MB of {} into memory in {} ms, and {} MB are only on disk",
-                    (bytesOf(shards) - missing) >> 20,
-                    shards,
-                    Duration.ofNanos(System.nanoTime() - began).toMillis(),
-                    missing >> 20);
-        }
-        return CacheWarmer.willStay(bytesOf(shards), missing, bytesOf(sharing), room);
-    }
-
-    private long bytesOf(Set<ShardId> shards) {
-        return shards.stream().mapToLong(this::bytesOf).sum();
-    }
-
-    private Map<Path, Long> sizesOf(Set<ShardId> shards) {
-        var sizes = new HashMap<Path, Long>();
-        shards.forEach(shard ->
-                filesOf(shard).forEach(file -> sizes.put(replicas.get(shard).pathOf(file.name()), file.bytes())));
-        return sizes;
-    }
-
-    private Stream<RunFile> filesOf(ShardId shard) {
-        return Optional.ofNullable(replicas.get(shard)).flatMap(Replica::files).stream()
-                .flatMap(files -> files.namedFiles().stream());
+    public ShardCache cache() {
+        return cache;
     }
 
     /** Opens the checkpoint that each replica is at, however old, and leaves out those that cannot be read. It blocks. */

@@ -13,6 +13,7 @@ import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.storage.state.DiskAccount.Promise;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import dev.shunt.trace.files.ColdReads;
 import dev.shunt.trace.files.RunFile;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
@@ -45,8 +46,9 @@ final class Repairs {
     private final RoomForCopies room;
     private final Function<ShardId, Replica> replicas;
     private final Downloader downloader;
-    private final CopyPace pace =
-            new CopyPace(Runtime.getRuntime().availableProcessors(), Credits.OF_NODE::areEpochsLate);
+    private final CopyPace pace = new CopyPace(
+            Runtime.getRuntime().availableProcessors(),
+            () -> Credits.OF_NODE.areEpochsLate() || ColdReads.OF_NODE.areUnderWay());
     private volatile boolean gentle;
 
     Repairs(

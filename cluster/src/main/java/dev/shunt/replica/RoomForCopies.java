@@ -43,9 +43,9 @@ final class RoomForCopies {
         return isThirdCopy(shard) ? disk.forAThirdCopyAgain(bytes) : disk.forASecondCopyAgain(bytes);
     }
 
-    /** A third copy that had no room must not come a checkpoint at a time instead. */
+    /** A third copy that had no room must not come a checkpoint at a time instead. It cannot install those, so they would free nothing. */
     Optional<Promise> forACheckpoint(ShardId shard, long bytes, boolean asASpare) {
-        return asASpare || isNewThirdCopy(shard)
+        return asASpare || isThirdCopy(shard)
                 ? beyondTheReplicas(shard, bytes)
                 : Optional.of(disk.forACheckpoint(bytes));
     }

@@ -79,15 +79,7 @@ public interface ShardReplicas {
     /** From now on merges and third copies leave so much of the disk to migrations. */
     default void reserveForMigrations(long bytes) {}
 
-    /** Of the files of the replica's checkpoints. */
-    long bytesOf(ShardId shard);
-
-    /**
-     * Reads as much of these replicas as fits into memory, and says whether they are then there to stay. Cancel it to end it.
-     *
-     * @param sharing all the shards that need the memory, with these
-     */
-    CompletableFuture<Boolean> readAhead(Set<ShardId> shards, Set<ShardId> sharing);
+    ShardCache cache();
 
     /** The shards with anything on this disk. */
     Set<ShardId> present();

@@ -1,9 +1,10 @@
 package dev.shunt.worker;
 
 import dev.shunt.loop.EventLoop;
+import dev.shunt.protocol.Prospects;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.Warmth;
-import dev.shunt.replica.ShardReplicas;
+import dev.shunt.replica.ShardCache;
 import dev.shunt.topology.ShardId;
 import java.util.HashMap;
 import java.util.List;
@@ -25,10 +26,11 @@ final class ShardWarming {
     /** No epoch can wait long for so few pages. */
     private static final long NEGLIGIBLE_BYTES = 1 << 20;
 
-    private record Reading(Set<ShardId> shards, CompletableFuture<Boolean> inMemory) {}
+    private record Reading(Set<ShardId> shards, boolean areLed, CompletableFuture<Boolean> inMemory) {}
 
     private final EventLoop loop;
-    private final ShardReplicas replicas;
+    private final ShardCache cache;
+    private final StandbyWarming standby;
 
     /** Whether each was then in memory. */
     private final Map<ShardId, Boolean> read = new HashMap<>();
@@ -38,24 +40,29 @@ final class ShardWarming {
     private Set<ShardId> led = Set.of();
     private long ledIn;
 
-    ShardWarming(EventLoop loop, ShardReplicas replicas) {
+    ShardWarming(EventLoop loop, ShardCache cache) {
         this.loop = loop;
-        this.replicas = replicas;
+        this.cache = cache;
+        standby = new StandbyWarming(loop, cache);
     }
 
     void follow(ToWorker.Probe probe) {
-        due = probe.due().map(Set::copyOf).orElse(Set.of());
+        due = probe.prospects().map(Prospects::due).map(Set::copyOf).orElse(Set.of());
         // An earlier sign of a new generation may come before this node's part in it.
         if (probe.latest().generation() > ledIn) {
             led = Set.of();
         }
         review();
+        probe.prospects()
+                .ifPresent(prospects ->
+                        standby.follow(prospects, wanted(), reading.isPresent(), shard -> !isNegligible(shard)));
     }
 
     void lead(long generation, List<ShardId> shards) {
         ledIn = generation;
         led = Set.copyOf(shards);
         review();
+        reading.ifPresent(_ -> standby.pause());
     }
 
     Warmth of(Set<ShardId> held) {
@@ -63,23 +70,33 @@ final class ShardWarming {
                 held.stream()
                         .filter(shard -> !read.containsKey(shard) && !isNegligible(shard))
                         .toList(),
-                held.stream().filter(shard -> !read.getOrDefault(shard, true)).toList());
+                held.stream().filter(shard -> !read.getOrDefault(shard, true)).toList(),
+                reading.filter(Reading::areLed).isPresent(),
+                standby.missesASecond());
+    }
+
+    private Set<ShardId> wanted() {
+        var wanted = new TreeSet<>(due);
+        wanted.addAll(led);
+        return wanted;
     }
 
     private void review() {
-        var wanted = new TreeSet<>(due);
-        wanted.addAll(led);
+        Set<ShardId> wanted = wanted();
         read.keySet().retainAll(wanted);
         led.stream().filter(this::isNegligible).forEach(shard -> read.put(shard, true));
-        Set<ShardId> next = unreadOf(led).isEmpty() ? unreadOf(due) : unreadOf(led);
-        if (!next.equals(reading.map(Reading::shards).orElse(Set.of()))) {
+        boolean areLed = !unreadOf(led).isEmpty();
+        Set<ShardId> next = unreadOf(areLed ? led : due);
+        if (reading.filter(current -> current.shards.equals(next) && current.areLed == areLed)
+                .isEmpty()) {
             reading.ifPresent(outdated -> outdated.inMemory.cancel(false));
-            reading = next.isEmpty() ? Optional.empty() : Optional.of(begin(next, wanted));
+            reading = next.isEmpty() ? Optional.empty() : Optional.of(begin(next, areLed, wanted));
         }
     }
 
-    private Reading begin(Set<ShardId> shards, Set<ShardId> wanted) {
-        var begun = new Reading(shards, replicas.readAhead(shards, wanted));
+    private Reading begin(Set<ShardId> shards, boolean areLed, Set<ShardId> wanted) {
+        var begun =
+                new Reading(shards, areLed, areLed ? cache.takeOver(shards, wanted) : cache.prepare(shards, wanted));
         loop.await(begun.inMemory, inMemory -> ended(begun, inMemory), failure -> {
             if (!begun.inMemory.isCancelled()) {
                 LOG.warn("could not read {} into memory: {}", shards, failure.toString());
@@ -103,6 +120,6 @@ final class ShardWarming {
     }
 
     private boolean isNegligible(ShardId shard) {
-        return replicas.bytesOf(shard) <= NEGLIGIBLE_BYTES;
+        return cache.bytesOf(shard) <= NEGLIGIBLE_BYTES;
     }
 }

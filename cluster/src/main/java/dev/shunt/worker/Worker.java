@@ -102,7 +102,7 @@ public final class Worker {
         this.speed = speed;
         this.coldStart = coldStart;
         scans = new ScanService(epochs, threads.scans);
-        warming = new ShardWarming(threads.loop, replicas);
+        warming = new ShardWarming(threads.loop, replicas.cache());
         upkeep = new ReplicaUpkeep(threads.loop, replicas, shard -> run.ifPresent(current -> current.replaced(shard)));
     }
 
@@ -244,7 +244,7 @@ public final class Worker {
                 Optional.of(replicas.backfillBytes()).filter(_ -> readers.featureLevel() >= 6),
                 run.flatMap(GenerationRun::workSoFar),
                 Optional.of(speed.lastRoundTripMicros()).filter(_ -> readers.featureLevel() >= 6),
-                probe.due().map(_ -> warming.of(held)));
+                probe.prospects().map(_ -> warming.of(held)));
         slowIn = probe.slowIn();
         staleOrders = 0;
         return report;

@@ -2,11 +2,15 @@ package dev.shunt.replica;
 
 import static dev.shunt.replica.Rig.B;
 import static dev.shunt.replica.Rig.SHARD;
+import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import dev.shunt.replica.CacheWarmer.UsedFile;
+import dev.shunt.trace.files.DiskFolder;
 import java.io.IOException;
 import java.io.RandomAccessFile;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -18,7 +22,7 @@ class CacheWarmerTest {
     @TempDir
     private Path folder;
 
-    private final CacheWarmer warmer = new CacheWarmer(() -> false);
+    private final CacheWarmer warmer = new CacheWarmer(_ -> true);
 
     @Test
     void aNodeThatHasRestartedFindsAllItsRunsInMemory() {
@@ -28,27 +32,30 @@ class CacheWarmerTest {
             rig.stop(B);
             rig.start(B);
 
-            assertThat(rig.node(B).bytesOf(SHARD))
+            assertThat(rig.node(B).cache().bytesOf(SHARD))
                     .isPositive()
                     .isEqualTo(rig.files(B, Rig.RUNS).stream()
                             .mapToLong(file -> file.toFile().length())
                             .sum());
-            assertThat(rig.node(B).readAhead(Set.of(SHARD), Set.of(SHARD)).join())
+            assertThat(rig.node(B).cache().prepare(Set.of(SHARD), Set.of(SHARD)).join())
                     .isTrue();
         }
     }
 
     @Test
-    void smallFilesGetTheRoomFirstEvenThoseOfOtherShards() throws IOException {
-        Path small = uncached("small", MIB);
-        Path other = uncached("other", 2 * MIB);
-        Path large = uncached("large", 4 * MIB);
-        Path deleted = folder.resolve("deleted");
-        Map<Path, Long> sizes = Map.of(small, MIB, other, 2 * MIB, large, 4 * MIB, deleted, 0L);
+    void theBusiestFilesGetTheRoomFirstAndThenTheSmallest() throws IOException {
+        UsedFile busy = uncached("busy", 3 * MIB, 30);
+        UsedFile lessBusy = uncached("less busy", MIB, 5);
+        UsedFile small = uncached("small", 2 * MIB, 0);
+        UsedFile large = uncached("large", 4 * MIB, 0);
+        var deleted = new UsedFile(folder.resolve("deleted"), 0, 0);
+        List<UsedFile> files = List.of(large, small, deleted, lessBusy, busy);
 
-        assertThat(warmer.read(Set.of(small, large, deleted), sizes, 3 * MIB)).isBetween(1L, MIB);
+        assertThat(warmer.read(() -> CacheWarmer.within(3 * MIB, files))).isEqualTo(3 * MIB);
+        assertThat(files).map(CacheWarmer::missingBytes).containsExactly(4 * MIB, 2 * MIB, 0L, MIB, 0L);
 
-        assertThat(warmer.bytesNotInMemory(Set.of(other, large))).isEqualTo(6 * MIB);
+        assertThat(warmer.read(() -> CacheWarmer.within(5 * MIB, files))).isEqualTo(2 * MIB);
+        assertThat(files).map(CacheWarmer::missingBytes).containsExactly(4 * MIB, MIB, 0L, 0L, 0L);
     }
 
     @Test
@@ -60,17 +67,44 @@ class CacheWarmerTest {
 
     @Test
     void itEndsWhenItIsCalledOff() throws IOException {
-        Path file = uncached("file", MIB);
+        UsedFile file = uncached("file", MIB, 0);
 
-        assertThat(new CacheWarmer(() -> true).read(Set.of(file), Map.of(file, MIB), MIB))
-                .isZero();
+        assertThat(new CacheWarmer(_ -> false).read(() -> List.of(file))).isZero();
+        assertThat(CacheWarmer.missingBytes(file)).isEqualTo(MIB);
+    }
+
+    @Test
+    void aLookupBringsItsNeighboursOnlyWhileAShardIsTakenOver() throws IOException {
+        UsedFile file = uncached("file", MIB, 0);
+        var files = new DiskFolder(folder);
+        var block = new byte[3_000];
+
+        try (var _ = files.readAround()) {
+            files.readBlocks("file", new long[] {100 << 10}, new int[] {block.length}, 1, block, 0);
+        }
+        assertThat(CacheWarmer.missingBytes(file)).isEqualTo(MIB - (40 << 10));
+
+        files.readBlocks("file", new long[] {500 << 10}, new int[] {block.length}, 1, block, 0);
+        assertThat(CacheWarmer.missingBytes(file)).isEqualTo(MIB - (44 << 10));
+        assertThat(files.lookups()).isEqualTo(Map.of("file", 2L));
+        files.close();
+    }
+
+    @Test
+    void aFilesUseIsTheRiseOfItsCountAndFadesSlowly() {
+        FileUse busy = FileUse.first(ofSeconds(0), Map.of("old", 1_000L))
+                .then(ofSeconds(10), Map.of("old", 1_100L, "new", 400L));
+        assertThat(busy.perSecond()).isEqualTo(Map.of("old", 10.0, "new", 40.0));
+
+        FileUse ofAnotherLeader = busy.then(ofSeconds(30), Map.of("old", 600L));
+        assertThat(ofAnotherLeader.perSecond()).isEqualTo(Map.of("old", 30.0, "new", 20.0));
     }
 
     /** It is one hole, so no page of it has been written through the cache. */
-    private Path uncached(String name, long bytes) throws IOException {
+    private UsedFile uncached(String name, long bytes, double lookupsASecond) throws IOException {
         try (var file = new RandomAccessFile(folder.resolve(name).toFile(), "rw")) {
             file.setLength(bytes);
         }
-        return folder.resolve(name);
+        return new UsedFile(folder.resolve(name), bytes, lookupsASecond);
     }
 }

@@ -19,4 +19,16 @@ class RoomForCopiesTest {
                 .as("a second one beside it")
                 .isEmpty();
     }
+
+    @Test
+    void aReplicaThatIsBehindTakesNoCheckpointIntoTheLogsRoom() {
+        var room = new RoomForCopies(new DiskAccount(() -> 230 * MB), _ -> true, () -> 134 * MB);
+        assertThat(room.forACheckpoint(Rig.SHARD, 134 * MB, false))
+                .as("one that is current")
+                .isPresent();
+
+        room.setThirdCopies(Set.of(Rig.SHARD));
+
+        assertThat(room.forACheckpoint(Rig.SHARD, 10 * MB, false)).isEmpty();
+    }
 }

@@ -27,9 +27,6 @@ class ColdDisksTest {
     private static final int SHARDS_OF_A_NODE = 4;
     private static final long SHARD_BYTES = 1_200L << 20;
 
-    /** Of each shard. A node that has none of its shards cached needs four times as long for them as they take to arrive. */
-    private static final int LOOKUPS_A_SECOND = 3_000;
-
     private static final SimulatedCache.Model CLOUD =
             new SimulatedCache.Model(SHARD_BYTES, 8 * SHARD_BYTES, 125 << 20, 3_000);
     private static final SimulatedCache.Model LOCAL =
@@ -123,8 +120,24 @@ class ColdDisksTest {
         world.runFor(ofSeconds(21));
         assertThat(moved)
                 .allSatisfy(shard -> assertThat(
-                                cluster.disk(after.get(shard.number())).cache().timeToLookUp(shard, 1_000))
+                                cluster.disk(after.get(shard.number())).cache().missingShareOf(shard))
                         .isZero());
+    }
+
+    @Test
+    void aStandbyKeepsAShardInMemoryAndIsTheOneToGetIt() {
+        begin(5, new SimulatedCache.Model(SHARD_BYTES / 4, 3 * SHARD_BYTES, 125 << 20, 3_000));
+        NodeId lost = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        Set<ShardId> moved = ledBy(lost);
+        world.runFor(ofSeconds(70));
+
+        cluster.crash(lost);
+        world.runUntil("the failover", ofSeconds(5), () -> ledBy(lost).isEmpty());
+
+        List<NodeId> leaders = cluster.state().generation().leaders();
+        assertThat(moved)
+                .map(shard -> cluster.disk(leaders.get(shard.number())).cache().missingShareOf(shard))
+                .containsOnly(0.0);
     }
 
     private void begin(int nodes, SimulatedCache.Model model) {
@@ -168,9 +181,7 @@ class ColdDisksTest {
                 ? 1_000
                 : Math.min(4_000, world.now().minus(last).toMillis());
         SimulatedCache cache = cluster.disk(node).cache();
-        Duration onTheDisk = ledBy(node).stream()
-                .map(shard -> cache.timeToLookUp(shard, LOOKUPS_A_SECOND * millis / 1_000))
-                .reduce(Duration.ZERO, Duration::plus);
+        Duration onTheDisk = cache.lookUp(ledBy(node), SimulatedCache.LOOKUPS_A_SECOND * millis / 1_000);
         Duration computing = ofMillis(10);
         return new SimulatedWork.Charge(
                 computing,

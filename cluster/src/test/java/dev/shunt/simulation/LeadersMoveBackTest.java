@@ -5,6 +5,7 @@ import static java.time.Duration.ofSeconds;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.change.MigrationReport;
+import dev.shunt.change.Phase;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.simulation.model.Definition;
 import dev.shunt.simulation.world.World;
@@ -13,6 +14,7 @@ import java.util.Collections;
 import java.util.function.IntSupplier;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -64,6 +66,25 @@ class LeadersMoveBackTest {
         assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
         rehearsal.world.runFor(ofSeconds(by - notBefore));
         assertThat(cluster.state().generation().leaders()).contains(victim);
+    }
+
+    @Test
+    void aWarmUpThatNeverEndsHoldsNothingUpAndIsCutShortWhenTheNodeIsNeeded() {
+        Rehearsal rehearsal = Change.IN_PLACE.rehearsal(0);
+        SimulatedCluster cluster = rehearsal.cluster;
+        NodeId victim = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        cluster.timeToWarmUp = ofSeconds(1_000);
+        rehearsal.crashAWhile(victim);
+
+        rehearsal.world.runFor(ofSeconds(40));
+        assertThat(cluster.state().generation().leaders()).doesNotContain(victim);
+        assertThat(rehearsal.migrate(Change.IN_PLACE.target()).phase()).isEqualTo(Phase.DONE);
+
+        cluster.nodes().stream().filter(node -> !node.equals(victim)).forEach(cluster::crash);
+        cluster.nodes().forEach(cluster::revive);
+        rehearsal.world.runFor(ofSeconds(10));
+        assertThat(cluster.state().generation().leaders()).contains(victim);
+        assertThat(cluster.audits.writes().longestUnseen()).isLessThan(Rehearsal.FRESHNESS);
     }
 
     @ParameterizedTest(name = "epochs of {0} ms")

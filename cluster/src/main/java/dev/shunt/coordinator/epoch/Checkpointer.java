@@ -149,7 +149,7 @@ final class Checkpointer {
         boolean wanted = forOutputs
                 || hasUnsavedStep
                 || term.cutOver().wantsACheckpoint()
-                || window.wantsACheckpoint()
+                || window.wantsACheckpoint(term.loop().since(cutAt))
                 || progress.stream().anyMatch(FillProgress::finished)
                 || unsavedWork >= Math.pow(SECONDS_AT_RISK, CONSOLIDATION)
                 || pressure() >= PRESSURE_THAT_FORCES

@@ -77,6 +77,13 @@ final class ColdNodes {
             }
         });
         watchTrials();
+        tellWhoIsWatched();
+    }
+
+    private void tellWhoIsWatched() {
+        var watched = new TreeSet<>(trials.keySet());
+        watched.removeIf(node -> !trials.get(node).judgesTheDisk());
+        roster.setDisksOnTrial(watched);
     }
 
     private void watchTrials() {

@@ -393,6 +393,7 @@ final class EpochDriver {
     private boolean wantsToFill() {
         return (rounds.haveWorkAt(point) || !builds.stream().allMatch(MigrationBuild::isFilled))
                 && caughtUp
+                && !roster.anyIsTakingOver()
                 && failures.allowsPiecesAt(point)
                 && checkpoints.pressure() < PRESSURE_THAT_STOPS_FILLS;
     }
@@ -493,8 +494,10 @@ final class EpochDriver {
     }
 
     private WorkLimit limitOf(Stretch writes, Optional<Duration> allowance) {
-        WorkLimit limit =
-                WorkLimit.of(writes.rows(), term.limits().fanOutEntries()).allowing(allowance);
+        double epochs = caughtUp ? 1 : window.epochsInTheReplay();
+        WorkLimit limit = WorkLimit.of(
+                        writes.rows(), (long) (epochs * term.limits().fanOutEntries()))
+                .allowing(allowance);
         // An abort takes back writes, and not the dataflow. Twins that this epoch drops would be forked again with a
         // part of their load.
         boolean dropsTwins = writes.load().isEmpty() && term.ledger().isWithinLargeLoad(point);

@@ -16,11 +16,11 @@ import dev.shunt.ledger.Step;
 import dev.shunt.log.ReplicatedLog;
 import dev.shunt.planner.GraphVersion;
 import dev.shunt.protocol.EpochId;
+import dev.shunt.protocol.Prospects;
 import dev.shunt.protocol.Publication;
 import dev.shunt.protocol.ToCoordinator.Frontier;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.topology.NodeId;
-import dev.shunt.topology.ShardId;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.Collections;
@@ -30,7 +30,6 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
-import java.util.SortedSet;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -64,6 +63,7 @@ public final class Generations {
     private final FailingDisks disks;
     private final LeaderChoice choice;
     private final ColdNodes coldNodes;
+    private final Standbys standbys;
     private final LeadKeeper lead;
     private final FullDisks fullDisks;
     private final CatchUps catchUps;
@@ -85,7 +85,8 @@ public final class Generations {
         this.pace = pace;
         disks = new FailingDisks(term, roster);
         coldNodes = new ColdNodes(term, roster);
-        choice = new LeaderChoice(term, roster, disks, coldNodes);
+        standbys = new Standbys(term, roster);
+        choice = new LeaderChoice(term, roster, disks, coldNodes, standbys);
         handoverReviewedAt = term.loop().now();
         evenAt = term.loop().now();
         haveLed = new HashSet<>(term.state().generation().leaders());
@@ -149,9 +150,9 @@ public final class Generations {
         return disks.isAvoided(node) || coldNodes.isSetBack(node);
     }
 
-    /** Those that it should have in memory, as it is to lead them. */
-    public SortedSet<ShardId> shardsDueTo(NodeId node) {
-        return coldNodes.dueTo(node);
+    /** What it should have in memory, as it is to lead it or may have to. */
+    public Prospects prospectsOf(NodeId node) {
+        return new Prospects(coldNodes.dueTo(node), standbys.of(node), standbys.leadersOfReplicasOn(node));
     }
 
     /**
@@ -267,6 +268,8 @@ public final class Generations {
         handoverReviewedAt = term.loop().now();
         Optional<List<NodeId>> aim = choice.aim(leadersOf(driver));
         coldNodes.review(aim, pace.plainEpoch());
+        standbys.review(leadersOf(driver), choice::shouldNotLead);
+        pace.window().replayWouldRead(standbys.secondsToReplayASecond(leadersOf(driver)));
         pauseWorthAHandover(driver, aim).ifPresentOrElse(handover::request, handover::callOff);
         if (handover.isReady() && !lead.handOverIfDue()) {
             LOG.info(

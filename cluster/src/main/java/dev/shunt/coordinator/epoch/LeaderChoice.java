@@ -26,11 +26,13 @@ final class LeaderChoice {
     private final Roster roster;
     private final FailingDisks disks;
     private final ColdNodes coldNodes;
+    private final Standbys standbys;
 
     /** Whether the newest generation lacks some of the best placed leaders only because they were not ready. */
     private boolean passedOver;
 
-    LeaderChoice(LeaderTerm term, Roster roster, FailingDisks disks, ColdNodes coldNodes) {
+    LeaderChoice(LeaderTerm term, Roster roster, FailingDisks disks, ColdNodes coldNodes, Standbys standbys) {
+        this.standbys = standbys;
         this.coldNodes = coldNodes;
         this.term = term;
         this.roster = roster;
@@ -44,7 +46,7 @@ final class LeaderChoice {
             return Optional.empty();
         }
         return readyCandidates(allAreReady ? this::shouldNotLead : this::shouldNotBeginToLead)
-                .map(PlacementPolicy::leaders)
+                .map(this::bestPlaced)
                 .filter(best -> allAreReady || mostLedAmong(best) < mostLedAmong(leaders));
     }
 
@@ -53,7 +55,7 @@ final class LeaderChoice {
         return disks.isEmpty()
                 && readyCandidates(this::shouldNotLead)
                         .filter(candidates -> leadersForNow(candidates).equals(leaders))
-                        .filter(candidates -> !coldNodes.anyIsWarmingUp(PlacementPolicy.leaders(candidates)))
+                        .filter(candidates -> !coldNodes.anyIsWarmingUp(bestPlaced(candidates)))
                         .isPresent();
     }
 
@@ -64,17 +66,17 @@ final class LeaderChoice {
 
     void generationStarts(List<NodeId> leaders) {
         passedOver = !readyCandidates(this::shouldNotBeginToLead)
-                .map(PlacementPolicy::leaders)
+                .map(this::bestPlaced)
                 .equals(Optional.of(leaders));
         coldNodes.generationStarts(leaders);
     }
 
-    /** The best placed where they are ready. Any other shard stays where it is warm, or else goes to a node that is not cold. */
+    /** The best placed where they are ready. Any other shard stays where it is warm, or else goes to the warmest. */
     private List<NodeId> leadersForNow(List<List<NodeId>> candidates) {
-        List<NodeId> best = PlacementPolicy.leaders(candidates);
-        return PlacementPolicy.leaders(term.shape().shards().stream()
+        List<NodeId> best = bestPlaced(candidates);
+        return PlacementPolicy.leaders(standbys.warmestOf(term.shape().shards().stream()
                 .map(shard -> warmest(shard, best, candidates.get(shard.number())))
-                .toList());
+                .toList()));
     }
 
     private List<NodeId> warmest(ShardId shard, List<NodeId> best, List<NodeId> candidates) {
@@ -113,7 +115,7 @@ final class LeaderChoice {
                 .findFirst();
     }
 
-    private boolean shouldNotLead(NodeId node) {
+    boolean shouldNotLead(NodeId node) {
         return roster.shouldGiveUpItsShards(node) || roster.isStopping(node);
     }
 
@@ -133,9 +135,11 @@ final class LeaderChoice {
             candidates.add(
                     ifPossibleWithout(lastResort, ifPossibleWithout(roster::isStopping, candidates(shard, usable))));
         }
-        return candidates.stream().anyMatch(List::isEmpty)
-                ? Optional.empty()
-                : Optional.of(sparingTheCoordinator(candidates));
+        return candidates.stream().anyMatch(List::isEmpty) ? Optional.empty() : Optional.of(candidates);
+    }
+
+    private List<NodeId> bestPlaced(List<List<NodeId>> candidates) {
+        return PlacementPolicy.leaders(sparingTheCoordinator(candidates));
     }
 
     /** Not if the busiest node would then lead over a quarter more, as with one shard for each, or when a partner is down. */

@@ -69,6 +69,10 @@ final class Trial {
         return readsFromDisk;
     }
 
+    boolean judgesTheDisk() {
+        return readsFromDisk && stage != Stage.WAITING;
+    }
+
     /** How many more shards it may take. */
     int mayTake(Duration now) {
         return stage == Stage.WAITING && !isSetBack(now) ? step : 0;

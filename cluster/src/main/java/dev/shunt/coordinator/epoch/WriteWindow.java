@@ -26,6 +26,9 @@ public final class WriteWindow {
     /** An epoch that fills caches or compiles a dataflow may cost so many times the usual. */
     private static final double TIMES_WHEN_COLD = 3;
 
+    /** Of a replay's wait for a cold disk. It is also the shortest time between checkpoints for that reason. */
+    private static final long COLD_MILLIS_AT_RISK = 1_000;
+
     private static final long FIRST_EPOCH_ROWS = 100_000;
     private static final long LEAST_EPOCH_ROWS = 5_000;
 
@@ -77,6 +80,9 @@ public final class WriteWindow {
 
     /** Whether that work includes more than the rows' usual cost. */
     private boolean inflated;
+
+    /** The seconds for which a replay would wait for a disk, for each second of writes. */
+    private double coldPrice;
 
     private boolean measured = true;
     private boolean lastWasOverfull;
@@ -249,8 +255,22 @@ public final class WriteWindow {
     }
 
     /** Early enough that it can be saved before anybody has to wait. */
-    boolean wantsACheckpoint() {
-        return sinceCut.secondsToReplay(mostEpochRows) >= WindowFill.SECONDS / 2;
+    boolean wantsACheckpoint(Duration sinceLast) {
+        return sinceCut.secondsToReplay(mostEpochRows) >= WindowFill.SECONDS / 2
+                || Math.min(1, coldPrice) * sinceLast.toMillis() >= COLD_MILLIS_AT_RISK;
+    }
+
+    /** A replay does in one epoch the work of so many full ones, each of which had a limit of its own, and on as few as half the nodes. */
+    double epochsInTheReplay() {
+        // A coordinator that has begun from a snapshot knows no prices, and takes the window to have been full.
+        double seconds =
+                prices.all().isEmpty() && sinceCut.rows() > 0 ? 2 * WindowFill.SECONDS : sinceCut.secondsApart();
+        return 1 + 2 * seconds / WindowFill.EPOCH_SECONDS;
+    }
+
+    /** It brings checkpoints forward, and holds no writer: that cost three tenths of the rate. See journal/landing-warm.md. */
+    void replayWouldRead(double secondsASecond) {
+        coldPrice = secondsASecond;
     }
 
     void checkpointCut() {

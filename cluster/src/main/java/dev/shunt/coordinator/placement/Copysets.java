@@ -35,12 +35,13 @@ final class Copysets {
 
     /**
      * Each shard's nodes. What is left over of a share makes a small set, so the size that leaves the fewest is taken.
+     * It stays near half a share, or a lost node's shards would fall unevenly to its partners.
      *
      * @param shares how many replicas each of at least three nodes should have
      */
     static List<List<NodeId>> deal(ClusterShape shape, Map<NodeId, Integer> shares) {
         int half = Math.ceilDiv(ClusterShape.REPLICAS * shape.shardCount(), 2 * shares.size());
-        return IntStream.rangeClosed(half, half + Math.min(half / 3, 3))
+        return IntStream.rangeClosed(half, half + Math.min(half / 8, 3))
                 .mapToObj(size -> new Copysets(shape, shares, size).deal())
                 .min(Comparator.comparingLong(
                         dealt -> dealt.stream().map(Set::copyOf).distinct().count()))
@@ -59,7 +60,12 @@ final class Copysets {
                 owedByHost.merge(shape.hostOf(node), -shards, Integer::sum);
             }
             sets.add(set);
-            byShard.addAll(Collections.nCopies(shards, set));
+            for (int shard = 0; shard < shards; shard++) {
+                // They take turns to come first, so that a node leads in all its sets, and its shards fall to all its
+                // partners.
+                byShard.add(List.copyOf(set));
+                Collections.rotate(set, 1);
+            }
         }
         return byShard;
     }

@@ -4,6 +4,7 @@ import dev.shunt.ledger.Placement;
 import dev.shunt.topology.ClusterShape;
 import dev.shunt.topology.NodeId;
 import dev.shunt.topology.ShardId;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -74,7 +75,7 @@ public final class PlacementPolicy {
         while (moved) {
             moved = false;
             for (NodeId node : led.keySet()) {
-                if (passOn(node, led.get(node) - 2, candidates, leaders, led, new HashSet<>(Set.of(node)))) {
+                if (passOn(node, led.get(node) - 2, candidates, leaders, led)) {
                     moved = true;
                 }
             }
@@ -82,24 +83,30 @@ public final class PlacementPolicy {
         return leaders;
     }
 
-    /** Hands one of a node's shards along a chain of other candidates, to one that leads at most {@code light}. */
+    /** Hands one of a node's shards along the shortest chain of other candidates, to one that leads at most {@code light}. */
     private static boolean passOn(
-            NodeId from,
-            int light,
-            List<List<NodeId>> candidates,
-            List<NodeId> leaders,
-            Map<NodeId, Integer> led,
-            Set<NodeId> visited) {
-        for (int shard = 0; shard < leaders.size(); shard++) {
-            if (!leaders.get(shard).equals(from)) {
-                continue;
-            }
-            for (NodeId to : candidates.get(shard)) {
-                if (visited.add(to) && (led.get(to) <= light || passOn(to, light, candidates, leaders, led, visited))) {
-                    leaders.set(shard, to);
-                    led.merge(from, -1, Integer::sum);
-                    led.merge(to, 1, Integer::sum);
-                    return true;
+            NodeId from, int light, List<List<NodeId>> candidates, List<NodeId> leaders, Map<NodeId, Integer> led) {
+        if (light < Collections.min(led.values())) {
+            return false;
+        }
+        var reachedBy = new HashMap<NodeId, Integer>();
+        var givers = new ArrayDeque<>(List.of(from));
+        while (!givers.isEmpty()) {
+            NodeId giver = givers.remove();
+            for (int shard = 0; shard < leaders.size(); shard++) {
+                for (NodeId to : leaders.get(shard).equals(giver) ? candidates.get(shard) : List.<NodeId>of()) {
+                    if (to.equals(from) || reachedBy.putIfAbsent(to, shard) != null) {
+                        continue;
+                    }
+                    if (led.get(to) <= light) {
+                        for (NodeId taker = to; !taker.equals(from); ) {
+                            taker = leaders.set(reachedBy.get(taker), taker);
+                        }
+                        led.merge(from, -1, Integer::sum);
+                        led.merge(to, 1, Integer::sum);
+                        return true;
+                    }
+                    givers.add(to);
                 }
             }
         }

@@ -4,6 +4,7 @@ import dev.shunt.coordinator.term.LeaderTerm;
 import dev.shunt.coordinator.term.Roster;
 import dev.shunt.ledger.ClusterState;
 import dev.shunt.ledger.Step;
+import dev.shunt.protocol.Prospects;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Probe;
 import dev.shunt.protocol.ToWorker.Report;
@@ -36,14 +37,14 @@ public final class Prober {
     private final LeaderTerm term;
     private final Roster roster;
     private final Predicate<NodeId> mayStop;
-    private final Function<NodeId, SortedSet<ShardId>> due;
+    private final Function<NodeId, Prospects> prospects;
     private final Set<NodeId> beingTold = new HashSet<>();
     private final Map<NodeId, Long> brokenWhenHeard = new HashMap<>();
     private final Set<NodeId> beingRelayedTo = new HashSet<>();
     private int peersProbed;
 
-    public Prober(LeaderTerm term, Roster roster, Predicate<NodeId> mayStop, Function<NodeId, SortedSet<ShardId>> due) {
-        this.due = due;
+    public Prober(LeaderTerm term, Roster roster, Predicate<NodeId> mayStop, Function<NodeId, Prospects> prospects) {
+        this.prospects = prospects;
         this.mayStop = mayStop;
         this.term = term;
         this.roster = roster;
@@ -197,7 +198,7 @@ public final class Prober {
                 Optional.of(term.loop().now().toNanos()),
                 Optional.of(withTwoHolders(repairs.keySet()))
                         .filter(_ -> term.shape().featureLevel() >= 6),
-                Optional.of(due.apply(node)).filter(_ -> term.shape().featureLevel() >= Warmth.LEVEL),
+                Optional.of(prospects.apply(node)).filter(_ -> term.shape().featureLevel() >= Warmth.LEVEL),
                 Optional.of(roster.reservedDiskBytes(node))
                         .filter(_ -> term.shape().featureLevel() >= 7));
     }
@@ -228,6 +229,7 @@ public final class Prober {
         Collections.rotate(holders, shard.number());
         return holders.stream()
                 .max(Comparator.comparing((NodeId holder) -> !roster.isSlow(holder))
+                        .thenComparing(holder -> !roster.isTakingOver(holder))
                         .thenComparing(home::contains));
     }
 

@@ -15,6 +15,7 @@ import dev.shunt.protocol.EpochWork;
 import dev.shunt.protocol.Retention;
 import dev.shunt.protocol.ToWorker;
 import dev.shunt.protocol.ToWorker.Report;
+import dev.shunt.protocol.Warmth;
 import dev.shunt.replica.ShardReplicas.Pressure;
 import dev.shunt.storage.CheckpointId;
 import dev.shunt.topology.ClusterShape;
@@ -89,6 +90,7 @@ public final class Roster {
 
     private Duration nextComparison;
     private FileCopies files = FileCopies.NONE;
+    private Set<NodeId> disksOnTrial = Set.of();
     private boolean epochStandsStill;
     private boolean saveStandsStill;
     private boolean saveWasSlow;
@@ -339,17 +341,8 @@ public final class Roster {
                 new EpochTimes.Leader(
                         own.map(EpochWork::busy).orElse(Duration.ZERO),
                         own.map(EpochWork::processor).orElse(Duration.ZERO),
-                        !isUsual || isReading(node))));
+                        !isUsual || isTakingOver(node) || disksOnTrial.contains(node))));
         return new EpochTimes(took, leaders);
-    }
-
-    /** Whether it leads a shard that it has yet to bring into its memory. */
-    private boolean isReading(NodeId node) {
-        List<NodeId> leaders = term.state().generation().leaders();
-        return Optional.ofNullable(up.get(node)).flatMap(Report::warmth).stream()
-                .flatMap(warmth -> warmth.unread().stream())
-                .anyMatch(shard -> shard.number() < leaders.size()
-                        && leaders.get(shard.number()).equals(node));
     }
 
     public Optional<Resource> slowIn(NodeId node) {
@@ -491,6 +484,21 @@ public final class Roster {
                 .mapToDouble(report -> report.pressure().unsaved())
                 .max()
                 .orElse(0);
+    }
+
+    /** Whether the node leads shards that it had to take cold, and is still bringing them into memory. */
+    public boolean isTakingOver(NodeId node) {
+        return up.containsKey(node)
+                && up.get(node).warmth().filter(Warmth::reading).isPresent();
+    }
+
+    /** If epochs wait for these nodes' disks, their trials take back only the shards that were too many. */
+    public void setDisksOnTrial(Set<NodeId> nodes) {
+        disksOnTrial = nodes;
+    }
+
+    public boolean anyIsTakingOver() {
+        return up.keySet().stream().anyMatch(this::isTakingOver);
     }
 
     public boolean awaitsEpoch() {

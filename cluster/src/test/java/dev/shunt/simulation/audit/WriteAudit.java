@@ -67,6 +67,12 @@ public final class WriteAudit implements Observer {
         return longestUnseenOnceAcknowledged;
     }
 
+    /** From now on {@link #longestUnseenOnceAcknowledged} counts no time before this. */
+    public void forgetLagsSoFar() {
+        longestUnseenOnceAcknowledged = Duration.ZERO;
+        acknowledgedAt.replaceAll((_, _) -> world.now());
+    }
+
     /** The longest that a committed write has taken to be published. */
     public Duration longestUnseen() {
         return longestUnseen;

@@ -5,6 +5,7 @@ import dev.shunt.loop.Futures;
 import dev.shunt.replica.Followers;
 import dev.shunt.replica.Replication;
 import dev.shunt.replica.Replication.Receipt;
+import dev.shunt.replica.ShardCache;
 import dev.shunt.replica.ShardReplicas;
 import dev.shunt.replica.ShardReplicas.Pressure;
 import dev.shunt.simulation.world.Weather;
@@ -176,13 +177,8 @@ public final class SimulatedReplicas implements ShardReplicas {
     public void spareTheNetwork(boolean spare) {}
 
     @Override
-    public long bytesOf(ShardId shard) {
-        return disk.cache().shardBytes();
-    }
-
-    @Override
-    public CompletableFuture<Boolean> readAhead(Set<ShardId> shards, Set<ShardId> sharing) {
-        return disk.cache().readAhead(world, shards, sharing);
+    public ShardCache cache() {
+        return disk.cache().on(world);
     }
 
     @Override

@@ -11,8 +11,10 @@ import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -21,6 +23,7 @@ import java.util.stream.Stream;
 public final class DiskFolder implements Folder {
     private final Path path;
     private final Map<String, MappedFile> open = new ConcurrentHashMap<>();
+    private final AtomicInteger readersAround = new AtomicInteger();
     private volatile boolean closed;
 
     public DiskFolder(Path path) {
@@ -129,12 +132,29 @@ public final class DiskFolder implements Folder {
         return file != null && file.isCold();
     }
 
+    @Override
+    public ColdReads.Period readAround() {
+        ColdReads.Period ofNode = ColdReads.OF_NODE.begin();
+        readersAround.incrementAndGet();
+        return () -> {
+            readersAround.decrementAndGet();
+            ofNode.close();
+        };
+    }
+
+    @Override
+    public Map<String, Long> lookups() {
+        var lookups = new TreeMap<String, Long>();
+        open.forEach((name, file) -> lookups.put(name, file.lookups()));
+        return lookups;
+    }
+
     /** A file that was too short when it was last mapped is mapped again. */
     private synchronized MappedFile map(String name, long neededBytes) throws IOException {
         MappedFile file = open.get(name);
         if (file == null || file.size() < neededBytes) {
             forget(name);
-            file = new MappedFile(path().resolve(name));
+            file = new MappedFile(path().resolve(name), () -> readersAround.get() > 0);
             open.put(name, file);
         }
         return file;

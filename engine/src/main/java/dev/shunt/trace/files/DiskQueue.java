@@ -70,7 +70,8 @@ public final class DiskQueue {
     Runnable deferral() {
         long deadline = clock.getAsLong() + LONGEST_DEFERRAL.toNanos();
         return () -> {
-            while (isCongested() && deadline - clock.getAsLong() > 0) {
+            while ((isCongested() || ColdReads.OF_NODE.lookupsWaitedWithin(CONGESTION))
+                    && deadline - clock.getAsLong() > 0) {
                 sleeper.accept(POLL.toNanos());
             }
         };

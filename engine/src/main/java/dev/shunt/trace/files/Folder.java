@@ -2,6 +2,7 @@ package dev.shunt.trace.files;
 
 import java.io.Closeable;
 import java.io.IOException;
+import java.util.Map;
 import java.util.SortedSet;
 
 /**
@@ -51,6 +52,16 @@ public interface Folder {
     /** Whether reads of a file's blocks have lately had to wait for the disk. */
     default boolean isCold(String name) {
         return false;
+    }
+
+    /** Until the result is closed, a block that has to come from the disk brings its neighbours along. */
+    default ColdReads.Period readAround() {
+        return () -> {};
+    }
+
+    /** About how many blocks have been looked up in each open file, ever. */
+    default Map<String, Long> lookups() {
+        return Map.of();
     }
 
     /** Atomically replaces any file of the new name. */

@@ -6,6 +6,7 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.file.Path;
 import java.util.concurrent.locks.StampedLock;
+import java.util.function.BooleanSupplier;
 
 /** A file that any threads read through memory. See journal/run-format.md for how that compares with {@code pread}. */
 final class MappedFile {
@@ -28,7 +29,16 @@ final class MappedFile {
 
     private static final int CACHE_LINE_BYTES = 64;
 
+    /** An ordinary cloud disk gives 125 MiB and 3,000 reads a second, so one of this size costs it no more than one of a page. */
+    private static final int AROUND_BYTES = 40 << 10;
+
+    /** For each thread. It keeps a disk busy, and a flush of the log has little to wait behind. */
+    private static final int AROUND_AT_ONCE = 8;
+
+    private static final int SECTOR_BYTES = 512;
+
     private final MemorySegment bytes;
+    private final BooleanSupplier readsAround;
 
     /** Closing waits for the readers, and keeps later ones out. */
     private final StampedLock lock = new StampedLock();
@@ -38,7 +48,11 @@ final class MappedFile {
 
     private int touched;
 
-    MappedFile(Path path) throws IOException {
+    private long lookups;
+
+    /** @param readsAround whether the file is being brought into memory, so that a block's neighbours will be needed too */
+    MappedFile(Path path, BooleanSupplier readsAround) throws IOException {
+        this.readsAround = readsAround;
         bytes = Mappings.map(path);
         Mappings.readOnlyWhatIsAsked(bytes);
     }
@@ -80,7 +94,12 @@ final class MappedFile {
     }
 
     boolean isCold() {
-        return coldCalls > 0;
+        return coldCalls > 0 || readsAround.getAsBoolean();
+    }
+
+    /** About how many short parts have been read. Scans and merges read long ones. */
+    long lookups() {
+        return lookups;
     }
 
     /** It does nothing if this has been closed, or is too short. */
@@ -89,7 +108,9 @@ final class MappedFile {
         if (stamp != 0) {
             try {
                 for (int part = 0; part < count; part++) {
-                    Mappings.readAhead(bytes.address() + offsets[part], lengths[part]);
+                    if (lengths[part] > LONG_PART_BYTES || !readsAround.getAsBoolean()) {
+                        Mappings.readAhead(bytes.address() + offsets[part], lengths[part]);
+                    }
                 }
             } finally {
                 lock.unlockRead(stamp);
@@ -99,7 +120,25 @@ final class MappedFile {
 
     /** Java has no prefetch, but loads that nothing waits for do as well. */
     private void fetch(long[] offsets, int[] lengths, int count) {
-        boolean cold = isCold();
+        int shortParts = 0;
+        for (int part = 0; part < count; part++) {
+            shortParts += lengths[part] > LONG_PART_BYTES ? 0 : 1;
+        }
+        lookups += shortParts;
+        if (readsAround.getAsBoolean()) {
+            ColdReads.OF_NODE.lookupsBegin();
+            try {
+                fetchAround(offsets, lengths, count);
+            } finally {
+                ColdReads.OF_NODE.lookupsEnd(SECTOR_BYTES * newSectors());
+            }
+        } else {
+            fetchExactly(offsets, lengths, count);
+        }
+    }
+
+    private void fetchExactly(long[] offsets, int[] lengths, int count) {
+        boolean cold = coldCalls > 0;
         boolean asked = false;
         for (int part = 0; part < count; part++) {
             if (cold || (lengths[part] > LONG_PART_BYTES && isSlowToTouch(offsets[part] + lengths[part] - 1))) {
@@ -110,10 +149,24 @@ final class MappedFile {
         long start = System.nanoTime();
         touch(offsets, lengths, count);
         boolean slow = System.nanoTime() - start > SLOW_NANOS + SLOW_NANOS_PER_BLOCK * count;
-        if ((slow || asked) && hasUsedTheDisk()) {
+        if ((slow || asked) && newSectors() != 0) {
             coldCalls = COLD_CALLS;
-        } else if (isCold()) {
+        } else if (coldCalls > 0) {
             coldCalls--;
+        }
+    }
+
+    private void fetchAround(long[] offsets, int[] lengths, int count) {
+        for (int part = 0; part < count + AROUND_AT_ONCE; part++) {
+            int awaited = part - AROUND_AT_ONCE;
+            if (awaited >= 0) {
+                keep(bytes.get(ValueLayout.JAVA_BYTE, offsets[awaited] + lengths[awaited] - 1));
+            }
+            if (part < count) {
+                long start = offsets[part] - offsets[part] % AROUND_BYTES;
+                long end = Math.ceilDiv(offsets[part] + lengths[part], AROUND_BYTES) * AROUND_BYTES;
+                Mappings.readAhead(bytes.address() + start, Math.min(end, size()) - start);
+            }
         }
     }
 
@@ -123,10 +176,10 @@ final class MappedFile {
         return System.nanoTime() - start > FAULT_NANOS;
     }
 
-    /** Since it was last asked. A thread is slow too when it has to wait for a core, or for pages to be mapped. */
-    private static boolean hasUsedTheDisk() {
+    /** Since it was last asked, or -1 if that is not known. A thread is slow too when it has to wait for a core, or for pages to be mapped. */
+    private static long newSectors() {
         long sectors = Mappings.sectorsRead();
-        boolean grown = sectors != SECTORS_READ.get();
+        long grown = sectors - SECTORS_READ.get();
         SECTORS_READ.set(Math.max(0, sectors));
         return grown;
     }

@@ -56,6 +56,8 @@ final class Mappings {
     private static final MethodHandle UNMAP = function("munmap", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG));
     private static final MethodHandle ADVISE =
             function("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
+    private static final MethodHandle IN_CORE =
+            function("mincore", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS));
     private static final MethodHandle USAGE = function("getrusage", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
     private static final MethodHandle PAGE_SIZE = function("getpagesize", FunctionDescriptor.of(JAVA_INT));
     private static final MethodHandle DESCRIBE = function("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
@@ -97,11 +99,25 @@ final class Mappings {
     }
 
     /** Starts reading some mapped bytes from the disk. */
-    static void readAhead(long address, int length) {
+    static void readAhead(long address, long length) {
         long end = address + length;
         for (long next = address & -call(() -> (int) PAGE_SIZE.invokeExact()); next < end; next += MOST_ADVISED_BYTES) {
             long page = next;
             call(() -> (int) ADVISE.invokeExact(page, Math.min(end - page, MOST_ADVISED_BYTES), WILL_NEED));
+        }
+    }
+
+    /** Those of some mapped bytes, from the start of a page, that are not in memory. All, if the system does not tell. */
+    static long missingBytes(MemorySegment mapped) {
+        long page = call(() -> (int) PAGE_SIZE.invokeExact());
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment pages = arena.allocate(Math.ceilDiv(mapped.byteSize(), page));
+            call(() -> (int) IN_CORE.invokeExact(mapped.address(), mapped.byteSize(), pages));
+            long missing = 0;
+            for (long each = 0; each < pages.byteSize(); each++) {
+                missing += (pages.get(JAVA_BYTE, each) & 1) == 0 ? Math.min(page, mapped.byteSize() - each * page) : 0;
+            }
+            return missing;
         }
     }
 
