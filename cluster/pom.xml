@@ -9,6 +9,11 @@
   <artifactId>shunt-cluster</artifactId>
   <description>The replicated log, the coordinator, workers and gateways</description>
 
+  <properties>
+    <!-- These tests start no processes, and most compute on one thread. -->
+    <forkCount>0.5C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.shunt</groupId>
@@ -70,6 +75,24 @@
       <scope>test</scope>
     </dependency>
   </dependencies>
+
+  <build>
+    <plugins>
+      <plugin>
+        <artifactId>maven-surefire-plugin</artifactId>
+        <configuration>
+          <properties>
+            <!-- Only for the classes that ask for it, which would otherwise end minutes after the rest. -->
+            <configurationParameters>
+              junit.jupiter.execution.parallel.enabled=true
+              junit.jupiter.execution.parallel.config.strategy=fixed
+              junit.jupiter.execution.parallel.config.fixed.parallelism=3
+            </configurationParameters>
+          </properties>
+        </configuration>
+      </plugin>
+    </plugins>
+  </build>
 
   <profiles>
     <profile>

@@ -9,6 +9,11 @@
   <artifactId>shunt-engine</artifactId>
   <description>One shard's state, the epochs that maintain it, ad hoc queries and estimates</description>
 
+  <properties>
+    <!-- These tests start no processes, and most compute on one thread. -->
+    <forkCount>0.5C</forkCount>
+  </properties>
+
   <dependencies>
     <dependency>
       <groupId>dev.shunt</groupId>

@@ -25,3 +25,8 @@ No fault test failed in these. In the second, `BenchIT` failed a new assertion o
 `RandomViewsIT` (45 s) are tagged `long` too, which by subtraction leaves 11:38. `PromisesIT` (164 s) and `SuspectDiskTest` (52 s)
 stay, as nothing quicker holds what they do. The tags have a price: only `./check --all` holds a real node to its memory
 budget, or grows and drains a real cluster.
+
+## When CI had grown to 48 minutes
+The tests of `engine` and `cluster` took 21 of them, on 8 JVMs that mostly computed on one thread each. `EveryStepTest` alone took up to 520 s.
+Those two modules now get a JVM for every two cores, and the three longest simulations run their cases on three or four threads. Each case has its own seed and world, so it is the same test.
+The tests that start real processes keep their four cores.

@@ -195,3 +195,7 @@ Only both builds on one set would settle it, and the benchmark needs a new load 
 - **The slower half now costs more than the faster.** Half the machines had scanned after 70 s, and the rest took 100 to 125 s more, while a quarter to two fifths of all cores were idle. Only two followers can help a shard, and none with its sorts.
 - **Slow nodes come and go.** The first run began eight generations in six minutes, as three machines were called slow and well in turn. Each move lands shards on a cold follower.
 - **Writers still start slowly** on such machines: they reached their rate after about 25 s, against 9 s on the 21.
+
+## 0.7 against 0.6, on one set of machines
+**The questions.** Do the changes take 110 s, with 95% of the rate in every 10 s, and what of the gain is the code's and not the machines'? And do a reboot, a death, a lost zone, a cold restart and a repricing now keep the 10 s?
+Barriers wait for the slowest of forty, and state exceeds the page cache only at this size, so no smaller cluster would tell. One set of forty machines runs `2a98fe00`, then 0.7, and then the faults on 0.7's state.

@@ -20,11 +20,14 @@ import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.MethodSource;
 
 /** Each fault at each step of each class of change. The audits check every read, write and cursor throughout. */
+@Execution(ExecutionMode.CONCURRENT)
 class EveryStepTest {
     enum Fault {
         COORDINATOR_CRASHES_BEFORE,

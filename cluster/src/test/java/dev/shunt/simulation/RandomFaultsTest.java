@@ -11,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class RandomFaultsTest {
     private static final long FIRST = Long.getLong("simulation.first", 1);
     private static final long SEEDS = Long.getLong("simulation.seeds", 300);
-    private static final int THREADS = Integer.getInteger("simulation.threads", 2);
+    private static final int THREADS = Integer.getInteger("simulation.threads", 4);
 
     @Test
     void everyPromiseHoldsThroughAStormAndTheClusterMendsItselfAfterIt() {

@@ -19,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.parallel.Execution;
+import org.junit.jupiter.api.parallel.ExecutionMode;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.Arguments;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -28,6 +30,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * A second migration is applied while a first builds, from a folder that lacks the first one's edit, and a fault strikes
  * at a step of either. The audits check every read against the version that the swaps so far must have made.
  */
+@Execution(ExecutionMode.CONCURRENT)
 class TwoMigrationsTest {
     enum Pair {
         METADATA_BESIDE_A_BACKFILL(Change.ROLL_UP, Feature.DOUBLED_COUNT),
