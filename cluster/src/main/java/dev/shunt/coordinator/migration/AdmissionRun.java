@@ -42,6 +42,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
@@ -237,18 +238,31 @@ final class AdmissionRun {
         Candidate candidate =
                 estimator.candidate(journal, plan, budgetToJudge(), keys).with(cost);
         UnaryOperator<Ruling> excuse = terms.isOwed(planned, term) ? Ruling::whateverTheTraffic : ruling -> ruling;
-        return estimator
-                .rule(candidate, look)
-                .thenCompose(first -> estimator.confirm(candidate, look, excuse.apply(first)))
-                .thenApply(
-                        restart.filter(again -> !again.isForAPromotion()).isPresent() || buildsImported(planned)
-                                ? Ruling::whateverTheEstimate
-                                : excuse)
-                .thenCompose(ruling -> secondCopy(planned, ruling, cost)
-                        .thenCompose(cheaper -> cheaper.filter(
-                                        copy -> blockers.apply(copy.planned()).isEmpty())
-                                .map(CompletableFuture::<Admission>completedFuture)
-                                .orElseGet(() -> concludeForTheWorst(planned, ruling, cost))));
+        return estimator.rule(candidate, look).thenCompose(first -> {
+            // A closer look takes many times as long, and is wasted on a plan that will not be carried out.
+            CompletableFuture<Optional<Admission>> atAGlance = Estimator.isInDoubt(look, first)
+                    ? secondCopy(planned, first, cost)
+                    : CompletableFuture.completedFuture(Optional.empty());
+            return orElse(
+                    atAGlance,
+                    () -> estimator
+                            .confirm(candidate, look, excuse.apply(first))
+                            .thenApply(
+                                    restart.filter(again -> !again.isForAPromotion())
+                                                            .isPresent()
+                                                    || buildsImported(planned)
+                                            ? Ruling::whateverTheEstimate
+                                            : excuse)
+                            .thenCompose(ruling -> orElse(
+                                    secondCopy(planned, ruling, cost),
+                                    () -> concludeForTheWorst(planned, ruling, cost))));
+        });
+    }
+
+    private static CompletableFuture<Admission> orElse(
+            CompletableFuture<Optional<Admission>> first, Supplier<CompletableFuture<Admission>> other) {
+        return first.thenCompose(
+                found -> found.map(CompletableFuture::completedFuture).orElseGet(other));
     }
 
     /** They were live before the import. */
@@ -308,7 +322,7 @@ final class AdmissionRun {
      * Present if the change is quicker with some of its forks built from nothing, as when a new formula changes every row. Finding
      * out takes another plan and another survey, so it is tried only where there is time to gain.
      */
-    private CompletableFuture<Optional<Admission.Admitted>> secondCopy(
+    private CompletableFuture<Optional<Admission>> secondCopy(
             PlannedChange planned, Ruling patching, SourceFillCost cost) {
         Estimate patches = patching.forecast().estimate();
         double secondsToPlan = SECONDS_OF_A_SECOND_PLAN
@@ -336,7 +350,9 @@ final class AdmissionRun {
                                 && (planned.awaitsRehearsal()
                                         || plans.saferThan(plan, journal, request)
                                                 .isEmpty()))
-                        .map(copy -> new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), copy)));
+                        .map(copy -> new Admission.Admitted(planned.carriedOutBy(plan, journal.live()), copy))
+                        .filter(copy -> blockers.apply(copy.planned()).isEmpty())
+                        .map(Admission.class::cast));
     }
 
     /** Present if letting every view go stale gives another plan, and that one would be admitted. */

@@ -110,14 +110,19 @@ final class Estimator {
         if (look != Look.CLOSE && !first.objections().isEmpty()) {
             return rule(candidate.comparing(), Look.CLOSE);
         }
+        return isInDoubt(look, first)
+                ? rule(candidate.comparing(), Look.CLOSER)
+                        .thenCompose(closer -> confirm(candidate, Look.CLOSER, closer))
+                : CompletableFuture.completedFuture(first);
+    }
+
+    /** Whether a glance has found no objection, and a closer look well might. */
+    static boolean isInDoubt(Look look, Ruling ruling) {
         boolean mayFillADisk =
-                !first.scansWanted().isEmpty() && first.forecast().isNear(first.freeDiskBytes());
-        boolean harmless = first.hasWideMargin()
-                || (!mayFillADisk && first.forecast().estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK);
-        return harmless || look != Look.GLANCE
-                ? CompletableFuture.completedFuture(first)
-                : rule(candidate.comparing(), Look.CLOSER)
-                        .thenCompose(closer -> confirm(candidate, Look.CLOSER, closer));
+                !ruling.scansWanted().isEmpty() && ruling.forecast().isNear(ruling.freeDiskBytes());
+        boolean harmless = ruling.hasWideMargin()
+                || (!mayFillADisk && ruling.forecast().estimate().seconds() < SECONDS_WORTH_A_CLOSE_LOOK);
+        return look == Look.GLANCE && ruling.objections().isEmpty() && !harmless;
     }
 
     CompletableFuture<Ruling> rule(Candidate candidate, Look look) {
