@@ -3,32 +3,19 @@ package dev.shunt.engine.build;
 import dev.shunt.engine.guard.Trail;
 import dev.shunt.work.Credits;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
-import java.util.SequencedSet;
 import java.util.Set;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Runs the tasks that are ready, no more at once than there are threads. Those that have begun go first, so few hold buffers at a
- * time. Then come short scans, which hold nothing up for long, and then the critical path. That leaves the other backfills for the times
- * when it waits for a peer or an epoch.
+ * Runs the tasks that are ready, no more at once than there are threads, in the order of each migration's {@link TaskQueue}.
  * Migrations take turns, a step each, so that a short one does not wait for a long one.
  */
 final class TaskScheduler {
-    private static final int SHORT_SCANS_IN_A_LONG_ONE = 16;
-
-    /** One piece's. */
-    private static final int ROWS_OF_ANY_SHORT_SCAN = PieceSize.FIRST_ROWS;
-
     final Efforts efforts;
 
     private final BuildResources resources;
@@ -38,52 +25,6 @@ final class TaskScheduler {
     private final Set<BuildTask> running = new HashSet<>();
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private boolean closed;
-
-    private record Rank(boolean isShort, int priority) {
-        static final Comparator<Rank> MOST_URGENT_FIRST = Comparator.comparing(Rank::isShort)
-                .thenComparing(Rank::priority)
-                .reversed();
-    }
-
-    /** One migration's tasks. */
-    private static final class TaskQueue {
-        private final SortedMap<Rank, SequencedSet<BuildTask>> byPriority = new TreeMap<>(Rank.MOST_URGENT_FIRST);
-        private final SequencedSet<BuildTask> first = at(new Rank(true, Integer.MAX_VALUE));
-
-        /** Of the longest scan since the queue was last empty. */
-        private long mostRows;
-
-        private SequencedSet<BuildTask> at(Rank rank) {
-            return byPriority.computeIfAbsent(rank, _ -> new LinkedHashSet<>());
-        }
-
-        void add(BuildTask task) {
-            mostRows = Math.max(mostRows, task.rowsOfItsScan());
-            boolean isShort =
-                    task.rowsOfItsScan() <= Math.max(ROWS_OF_ANY_SHORT_SCAN, mostRows / SHORT_SCANS_IN_A_LONG_ONE);
-            at(new Rank(isShort, task.priority())).addLast(task);
-        }
-
-        void addFirst(BuildTask task) {
-            first.addFirst(task);
-        }
-
-        void begin(BuildTask task) {
-            if (first.add(task)) {
-                at(new Rank(true, task.priority())).remove(task);
-                at(new Rank(false, task.priority())).remove(task);
-            }
-        }
-
-        /** One that has begun. */
-        void remove(BuildTask task) {
-            first.remove(task);
-        }
-
-        boolean isEmpty() {
-            return byPriority.values().stream().allMatch(Set::isEmpty);
-        }
-    }
 
     TaskScheduler(BuildResources resources) {
         this.resources = resources;
@@ -106,7 +47,7 @@ final class TaskScheduler {
     }
 
     private TaskQueue queueOf(BuildTask task) {
-        return tasks.computeIfAbsent(task.migration(), _ -> new TaskQueue());
+        return tasks.computeIfAbsent(task.migration(), _ -> new TaskQueue(resources.threads()));
     }
 
     void wake() {
@@ -136,23 +77,16 @@ final class TaskScheduler {
     /** Tasks that it meets on the way and that are no longer wanted go to {@code dropped}. */
     private Optional<BuildTask> next(List<BuildTask> dropped) {
         for (TaskQueue own : tasks.values()) {
-            for (Set<BuildTask> equals : own.byPriority.values()) {
-                for (Iterator<BuildTask> each = equals.iterator(); each.hasNext(); ) {
-                    BuildTask task = each.next();
-                    if (running.contains(task)) {
-                        continue;
-                    }
-                    if (closed || task.owners().stream().allMatch(RunningBackfill::hasEnded)) {
-                        each.remove();
-                        dropped.add(task);
-                    } else if (task.claimStep()) {
-                        own.begin(task);
-                        return Optional.of(task);
-                    }
-                }
+            Optional<BuildTask> next = own.beginNext(running, this::isUnwanted, dropped::add);
+            if (next.isPresent()) {
+                return next;
             }
         }
         return Optional.empty();
+    }
+
+    private boolean isUnwanted(BuildTask task) {
+        return closed || task.owners().stream().allMatch(RunningBackfill::hasEnded);
     }
 
     private void step(BuildTask task) {
@@ -173,9 +107,7 @@ final class TaskScheduler {
         }
         synchronized (this) {
             running.remove(task);
-            if (!more) {
-                tasks.get(task.migration()).remove(task);
-            }
+            tasks.get(task.migration()).stepEnded(task, more);
         }
         wake();
     }
