@@ -5,7 +5,7 @@ a test that took 266 ms sent all shards back to a checkpoint, a node that waited
 
 **Design.** Canaries still name a slow node, and steer its clients and its copies of checkpoints. `Holdups` decides about its shards, from each leader's busy and processor time in the last eight epochs, which nodes already reported.
 
-1. An epoch *waited for* a leader (`EpochTimes`) if that was busy for over 0.75 s, half the epoch, and twice as long as any sound leader. Its machine must be to blame too: a canary says so, or its tasks get a quarter of the median node's share of a processor.
+1. An epoch *waited for* a leader (`EpochTimes`) if that was busy for over 0.75 s, half the epoch, and twice as long as any sound leader. Its machine must be to blame too: a canary says so, or its tasks are on a processor for under a tenth of their time, and a quarter of the median node's share.
    A link or a stopped process shows in no task. So a node that fails those canaries is also blamed for an epoch whose length no sound leader's work explains.
 2. Five such epochs of eight bring a handover, or two if a canary agrees. Epochs from before the canary's verdict count.
 3. An epoch that has taken 3 s more than usual, or 4.5 s, stands still, as does a checkpoint after 5 s. Only then do all go back to a checkpoint.
@@ -21,6 +21,7 @@ Deleted: the 10 s of patience with a handover, the rule that a processor or link
 | Count three epochs, and only after the canary's verdict | A slow link kept its shards for 19.6 s, and a node that collected garbage for 14.8. Now 11.1 and 10.3 |
 | Leave the checkpoint's cut out of an epoch's time | A node that was stopped 97% of the time was never blamed in 25 s, as half its stops fell into cuts. Now 5.5 s |
 | A slow coordinator waits for a handover too | One that stuttered held the lead for 17 to 20 s, with a lag of 8.7 s. Every write waits for its loop, so it goes at once if its arithmetic takes 0.4 s |
+| Blame a share of a quarter of the median node's, however large; or any busy node whose disk fails a canary | Robbed machines have shown a share of a sixth, and their disks stall. The one with hot keys would have lost its shards |
 | Count a cold leader as stuck if it computes for under 1% of the time | It took shards from followers that had just had to take over. The disk's canary must now agree |
 
 The figures are from the simulation. None of this has run on real machines.

@@ -19,10 +19,13 @@ public record EpochTimes(Duration took, SortedMap<NodeId, Leader> leaders) {
     /** Nobody minds a node that takes no longer, however quick the others are. */
     public static final Duration HARMLESS = Duration.ofMillis(750);
 
-    /** Beside a backfill, a machine that loses half its time to neighbours has a half or a third of the others' share. */
+    /** The tasks of a machine that loses half its time to neighbours are on a processor for a quarter to a sixth of theirs. */
+    private static final double HAMPERED_SHARE = 0.1;
+
+    /** Than the median node's, as all may be crowded. */
     private static final int TIMES_LESS_ON_A_PROCESSOR = 4;
 
-    /** A node that reads cold pages one by one computes for a tenth of the time. */
+    /** A node that reads cold pages one by one computes for more of the time. */
     private static final double STUCK_SHARE = 0.01;
 
     /**
@@ -39,8 +42,9 @@ public record EpochTimes(Duration took, SortedMap<NodeId, Leader> leaders) {
     /**
      * @param suspects what the canaries point to. They take seconds to tell, so that may be learnt after the epoch
      * @param usual what epochs take that wait for nobody
+     * @param standsStill whether it has run for so long that a slow disk needs no further proof
      */
-    SortedSet<NodeId> waitedFor(Map<NodeId, Resource> suspects, Duration usual) {
+    SortedSet<NodeId> waitedFor(Map<NodeId, Resource> suspects, Duration usual, boolean standsStill) {
         var blamed = new TreeSet<NodeId>();
         if (took.compareTo(HARMLESS) <= 0 || leaders.size() < 2) {
             return blamed;
@@ -49,9 +53,10 @@ public record EpochTimes(Duration took, SortedMap<NodeId, Leader> leaders) {
                 .mapToDouble(Leader::shareOnAProcessor)
                 .sorted()
                 .toArray()[leaders.size() / 2];
+        double leastShare = Math.min(HAMPERED_SHARE, usualShare / TIMES_LESS_ON_A_PROCESSOR);
         Map<Boolean, List<NodeId>> hampered = leaders.keySet().stream()
-                .collect(Collectors.partitioningBy(node -> suspects.containsKey(node)
-                        || TIMES_LESS_ON_A_PROCESSOR * leaders.get(node).shareOnAProcessor() < usualShare));
+                .collect(Collectors.partitioningBy(
+                        node -> suspects.containsKey(node) || leaders.get(node).shareOnAProcessor() < leastShare));
         Duration ofTheSound = hampered.get(false).stream()
                 .map(node -> leaders.get(node).busy)
                 .max(Comparator.naturalOrder())
@@ -60,10 +65,12 @@ public record EpochTimes(Duration took, SortedMap<NodeId, Leader> leaders) {
         for (NodeId node : hampered.get(true)) {
             Leader leader = leaders.get(node);
             boolean wasBusy = leader.busy.compareTo(Collections.max(List.of(excused, took.dividedBy(2)))) > 0;
+            double share = leader.shareOnAProcessor();
+            // Time on a link, or in which the process does not run, is in no task.
             boolean isToBlame = switch (suspects.get(node)) {
-                // Time on a link, or in which the process does not run, is in no task.
-                case PROCESSOR, NETWORK -> wasBusy || took.compareTo(excused.plus(usual)) > 0;
-                case DISK -> wasBusy && (!leader.mayBeCold || leader.shareOnAProcessor() < STUCK_SHARE);
+                case PROCESSOR -> wasBusy || took.compareTo(excused.plus(usual)) > 0;
+                case NETWORK -> took.minus(leader.busy).compareTo(excused.plus(usual)) > 0;
+                case DISK -> wasBusy && (leader.mayBeCold ? share < STUCK_SHARE : standsStill || share < leastShare);
                 case null -> wasBusy && !leader.mayBeCold;
             };
             if (isToBlame) {

@@ -52,7 +52,7 @@ public final class Holdups {
     }
 
     public void epochStandsStill(EpochTimes soFar) {
-        stopping = soFar.waitedFor(suspects, usual());
+        stopping = soFar.waitedFor(suspects, usual(), true);
     }
 
     /** A quick epoch without writes clears nobody. */
@@ -61,7 +61,7 @@ public final class Holdups {
         if (!hadWrites && epoch.took().compareTo(EpochTimes.HARMLESS) <= 0) {
             return;
         }
-        if (epoch.waitedFor(suspects, usual()).isEmpty()) {
+        if (epoch.waitedFor(suspects, usual(), false).isEmpty()) {
             usualMicros.add(epoch.took().toNanos() / 1_000);
         }
         recent.addLast(epoch);
@@ -74,7 +74,8 @@ public final class Holdups {
     private void judge() {
         Duration usual = usual();
         var counts = new TreeMap<NodeId, Integer>();
-        recent.forEach(epoch -> epoch.waitedFor(suspects, usual).forEach(node -> counts.merge(node, 1, Integer::sum)));
+        recent.forEach(
+                epoch -> epoch.waitedFor(suspects, usual, false).forEach(node -> counts.merge(node, 1, Integer::sum)));
         counts.entrySet()
                 .removeIf(count -> count.getValue()
                         < (suspects.containsKey(count.getKey()) ? TOO_MANY_IF_A_CANARY_AGREES : TOO_MANY));

@@ -65,11 +65,24 @@ class JudgedByItsWorkTest {
 
     /** Hot keys would move with their shards. And a machine that neighbours rob is still worth more than none. */
     @ParameterizedTest
-    @CsvSource({"4000, 1", "1500, 0.5", "700, 0.3"})
+    @CsvSource({"4000, 1", "1500, 0.5", "700, 0.3", "300, 0.17"})
     void oneThatMostlyHasMoreToComputeKeepsThem(int millis, double speed) {
         itsWork = new SimulatedWork.Charge(ofMillis(millis), speed);
 
         world.runFor(ofSeconds(40));
+
+        assertThat(cluster.state().generation().number()).isEqualTo(generation);
+    }
+
+    @Test
+    void norDoesItLoseThemBecauseOneFlushStalls() {
+        itsWork = new SimulatedWork.Charge(ofMillis(700), 0.5);
+        world.runFor(ofSeconds(10));
+
+        cluster.canaryTimes.put(victim, new Latencies(1_000, 500_000, 1_000, Latencies.NONE.throughput()));
+        world.runFor(ofSeconds(3));
+        cluster.canaryTimes.remove(victim);
+        world.runFor(ofSeconds(15));
 
         assertThat(cluster.state().generation().number()).isEqualTo(generation);
     }

@@ -2,7 +2,6 @@ package dev.shunt.worker;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import dev.shunt.engine.guard.ThreadMeter;
 import dev.shunt.protocol.EpochId;
 import dev.shunt.protocol.EpochWork;
 import java.util.concurrent.Executor;
@@ -12,7 +11,7 @@ import org.junit.jupiter.api.Test;
 class TaskTimesTest {
     private final AtomicLong clock = new AtomicLong();
     private final AtomicLong processor = new AtomicLong();
-    private final TaskTimes times = new TaskTimes(clock::get, ThreadMeter.of(processor::get, () -> 0));
+    private final TaskTimes times = new TaskTimes(clock::get, _ -> processor.get());
     private final Executor tasks = times.counting(Runnable::run);
 
     @Test
@@ -35,6 +34,16 @@ class TaskTimesTest {
         }));
 
         assertThat(times.read(EpochId.NONE).busyNanos()).isEqualTo(100);
+    }
+
+    @Test
+    void aTaskThatIsStuckOnTheDiskDoesNotPassForComputing() {
+        tasks.execute(() -> spend(100, 100));
+
+        tasks.execute(() -> {
+            spend(3_900, 0);
+            assertThat(times.read(EpochId.NONE)).isEqualTo(new EpochWork(EpochId.NONE, 4_000, 100));
+        });
     }
 
     private void spend(long nanos, long onAProcessor) {

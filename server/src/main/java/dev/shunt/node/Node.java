@@ -165,7 +165,7 @@ public final class Node {
                         elastic,
                         builds,
                         Credits.OF_NODE,
-                        new TaskTimes(System::nanoTime, ThreadMeter.ofThisProcess())),
+                        TaskTimes.ofThisProcess()),
                 transport,
                 replicas,
                 loadFiles,
