@@ -107,6 +107,35 @@ Epochs of 66,000 and 3,000 rows took turns. After a first build the same held wr
 The second row needs an earlier large epoch, so it does nothing for the start. We took two standard errors, as too large a fixed part lets in more than can be replayed. With 0.8 s of it on a node that is saturated too, and another frozen, the worst lag of ten runs was 8.5 s.
 Half of the cheapest recent epoch would need no line, but would find a fixed part in any steady traffic. It was not built.
 
+## Stalls and backfills
+No run on forty machines held 95% of the rate in every 10 s ([the bug](bugs/writers-held-by-one-machine.md)). Two kinds of waiting passed for the rows' cost, and `LastingWork` now takes them out:
+
+- **One node's stall.** A disk that stopped for 2.5 s multiplied all prices, at once. The busiest node's waits now count only as far as they did, for each second of its processor time, in one of the two epochs before.
+  Its processor time always counts, so rows that turn costly still stop writers within a second. After a change of leaders all waits count.
+- **The crowding by a backfill,** which no replay has beside it. It is measured on the median node, against epochs without a backfill, and taken as 2 at most. It shortens only the replay's forecast, and only while two crowded epochs and the replay fit into 6 s.
+
+We tried the options in a model of eight nodes around the real `WriteWindow` ([its source](spikes/window-model.patch)), with the times of [the robbed machines](where-the-time-goes.md#the-queue-on-a-busy-link). Each cell is the mean of 20 seeds:
+the lowest rate in 10 s beside a backfill. The last column has a robbed node that its rows saturate, where writers must be held: the worst lag without a fault.
+
+| | Sound, with stalls | Robbed of 40% | Both | Robbed of half, with more fixed work | Saturated, s |
+|---|--:|--:|--:|--:|--:|
+| Before | 66% | 80% | 54% | 16% | 8.5 |
+| Stalls left out | 96% | 87% | 74% | 28% | 8.4 |
+| And crowding taken out of the prices | 99% | 100% | 98% | 76% | **16.2** |
+| That, with a bound on the next epoch's rows | 97% | 100% | 96% | 66% | **10.3** |
+| **And crowding taken out of the replay only** | **97%** | **100%** | **92%** | **41%** | **8.0** |
+| That, and the fixed part is kept while no epoch refutes it (at 5.5 s in place of 6) | 98% | 100% | 94% | 40% | **15.3** |
+| That, and a small epoch raises no price if a larger one cost as much | 97% | 100% | 94% | 56% | 8.1 |
+
+The last row fell just short in `WindowBesideARobbedNodeTest`, so it was not taken. Lower prices always lost the same way: a fixed part that is learnt wrongly leaves the rows a quarter of their cost, and the next epoch is four times too long.
+
+In `FortyMachines`, with `RobbedMachines`, the lowest rate was 83%, 14% and 75% with three seeds, and is now 99.9%, 97.6% and 96.3%. That includes [the false alarm that no longer moves shards](judging-the-work.md). The worst lag was 6.0 s, and is 5.7.
+
+**What it costs.** The model also adds up what a frozen node would cost at the worst moment of a run. With the robbed node that stayed at 9.1 s in the mean, and 10.7 at worst. With the saturated one it rose from 11.5 s to 13.1, so the 10 s did not hold there before either.
+
+**The slow start is not mended.** With the robbed node, writers are level with their schedule after 19 s, as before; they have more than their rate from about 15 s. An eighth of the price for unknown rows gave 16 s, and a lag of 16 s where rows were costly.
+Leaving the first epoch out of the fixed part, a higher cap on that part, and more rows in the least epoch each gained nothing.
+
 ## Lines and constants
 | | Before | After |
 |---|--:|--:|

@@ -61,7 +61,9 @@ final class FortyMachines {
         HELD_UP,
 
         /** They take each machine as long as its rows do. */
-        SCANNED
+        SCANNED,
+        /** As {@link #HELD_UP}, but epochs and saves take what {@link RobbedMachines} says, and the writers' start counts too. */
+        ROBBED
     }
 
     private static final Path SPEEDS = Path.of("cluster/src/test/resources/simulation/forty-machines.txt");
@@ -129,6 +131,7 @@ final class FortyMachines {
                 world,
                 switch (stages) {
                     case HELD_UP -> setup;
+                    case ROBBED -> setup.withNodes(RobbedMachines.NODES).withShards(RobbedMachines.NODES);
                     case SCANNED ->
                         setup.withOrders(NODES * CORES * ROWS_OF_A_SHARD).with(SCANS);
                 });
@@ -141,6 +144,9 @@ final class FortyMachines {
     private Outcome run() {
         cluster.traffic.stop();
         world.await("the graph", ofMinutes(1), cluster.operator.setUp(definition, cluster.rows));
+        if (stages == Stages.ROBBED) {
+            return runRobbed();
+        }
         Arrays.fill(speeds, 1);
         cluster.network.chargeFor(this::waitOf);
         cluster.network.chargeEachNodeWork(this::workOf);
@@ -150,24 +156,44 @@ final class FortyMachines {
         changing = true;
         followTheSpeeds();
         switch (stages) {
-            case HELD_UP -> SlowStages.begin(cluster, A_STAGE);
+            case HELD_UP, ROBBED -> SlowStages.begin(cluster, A_STAGE);
             case SCANNED -> chargeFollowersForCopies();
         }
         keepChanging();
+        return measure(SECONDS);
+    }
+
+    /** As in the benchmark, the first 15 s of writes are not measured, and changes begin after a steady phase. */
+    private Outcome runRobbed() {
+        Arrays.fill(speeds, 1);
+        var machines = new RobbedMachines(cluster, seed, () -> changing);
+        cluster.network.chargeFor(machines::waitOf);
+        cluster.network.chargeEachNodeWork(machines::workOf);
+        startWriters();
+        world.runFor(ofSeconds(15));
+        world.after(ofSeconds(15), () -> {
+            changing = true;
+            SlowStages.begin(cluster, A_STAGE);
+            keepChanging();
+        });
+        return measure(70);
+    }
+
+    private Outcome measure(int seconds) {
         long firstGeneration = cluster.state().generation().number();
-        var totals = new long[SECONDS + 1];
+        var totals = new long[seconds + 1];
         totals[0] = acknowledged;
-        for (int second = 1; second <= SECONDS; second++) {
+        for (int second = 1; second <= seconds; second++) {
             cluster.nodes().forEach(node -> cluster.speeds.put(node, speedOfScans(node)));
             world.runFor(ofSeconds(1));
             totals[second] = acknowledged;
         }
-        long lowest = IntStream.rangeClosed(10, SECONDS)
+        long lowest = IntStream.rangeClosed(10, seconds)
                 .mapToLong(second -> totals[second] - totals[second - 10])
                 .min()
                 .orElseThrow();
         return new Outcome(
-                (totals[SECONDS] - totals[0]) / (double) SECONDS / ROWS_A_SECOND,
+                (totals[seconds] - totals[0]) / (double) seconds / ROWS_A_SECOND,
                 lowest / 10.0 / ROWS_A_SECOND,
                 cluster.audits.writes().longestUnseen(),
                 cluster.state().generation().number() - firstGeneration,
@@ -265,7 +291,7 @@ final class FortyMachines {
                 .toList();
         for (int writer = 0; writer < WRITERS; writer++) {
             Supplier<CompletableFuture<Database.Outcome>> write =
-                    client(writer % NODES).repeating(basis, rows);
+                    client(writer % cluster.nodes().size()).repeating(basis, rows);
             world.after(BETWEEN_WRITES.multipliedBy(writer).dividedBy(WRITERS), () -> keepWriting(write, world.now()));
         }
     }

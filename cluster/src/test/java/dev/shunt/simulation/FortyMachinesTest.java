@@ -59,6 +59,16 @@ class FortyMachinesTest {
         assertThat(scanned.worstLag()).as("%s", scanned).isLessThan(Rehearsal.FRESHNESS);
     }
 
+    @Test
+    void writersHoldTheirRateOnMachinesThatAreRobbedAndStall() {
+        FortyMachines.Outcome robbed = FortyMachines.run(SEED, FortyMachines.Stages.ROBBED);
+
+        assertThat(robbed.lowestRate()).as("%s", robbed).isGreaterThanOrEqualTo(0.95);
+        assertThat(robbed.changes()).as("%s", robbed).isPositive();
+        assertThat(robbed.generations()).as("%s", robbed).isZero();
+        assertThat(robbed.worstLag()).as("%s", robbed).isLessThan(Rehearsal.FRESHNESS);
+    }
+
     /** The real ones had a new generation every 37 s. */
     @Test
     void theLeadersStay() {

@@ -418,6 +418,7 @@ final class EpochDriver {
         loadFeed.taken(work.writes());
         Optional<Supplier<byte[]>> dataflow =
                 unsent || !twins.equals(work.twins()) ? Optional.of(dataflows.send(work.dataflow())) : Optional.empty();
+        window.backfillsRun(hasBackfillsLeft());
         window.epochStarted(work.writes().end(), dataflow.isPresent());
         WriteWindow.Forecast forecast = forecastOf(work.writes());
         epochIsUsual = caughtUp && dataflow.isEmpty() && !work.writes().includesLoad() && !forecast.isUntried();

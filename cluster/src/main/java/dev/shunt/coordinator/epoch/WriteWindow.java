@@ -29,6 +29,9 @@ public final class WriteWindow {
     /** Of a replay's wait for a cold disk. It is also the shortest time between checkpoints for that reason. */
     private static final long COLD_MILLIS_AT_RISK = 1_000;
 
+    /** In seconds of work. That is 6 s on the busiest node, and a silent one is found in 3.5. */
+    private static final double TWO_EPOCHS_AND_A_REPLAY = 2.4;
+
     private static final long FIRST_EPOCH_ROWS = 100_000;
     private static final long LEAST_EPOCH_ROWS = 5_000;
 
@@ -49,6 +52,7 @@ public final class WriteWindow {
     private final RowPrices prices;
     private final UntriedWrites untried;
     private final FixedWork fixed = new FixedWork();
+    private final LastingWork lasting = new LastingWork();
     private final Stalls stalls = new Stalls();
     private final RecentRows recent = new RecentRows();
 
@@ -115,7 +119,7 @@ public final class WriteWindow {
         return new WindowFill(
                 inEpochs(current),
                 inEpochs(next),
-                canBeSaved && replay.rows() > 0 ? fixed.seconds() + replay.secondsToReplay(mostEpochRows) : 0,
+                canBeSaved && replay.rows() > 0 ? secondsToReplay(replay, current.plus(next)) : 0,
                 fullSince.map(now::minus).orElse(Duration.ZERO),
                 recovering);
     }
@@ -189,6 +193,7 @@ public final class WriteWindow {
         takeBackTo(CommitPoint.START);
         sinceCut = beingSaved.plus(sinceCut);
         beingSaved = UnsavedWork.NONE;
+        lasting.generationEnded();
         endedWorkSeconds = 0;
         replaying = true;
         recovering = true;
@@ -213,9 +218,13 @@ public final class WriteWindow {
         takeUpTo(end);
     }
 
+    void backfillsRun(boolean any) {
+        lasting.backfillsRun(any);
+    }
+
     /** What the running epoch has cost so far. */
     void epochHasCost(EpochCost cost) {
-        runningWorkSeconds = cost.workSeconds();
+        runningWorkSeconds = lasting.secondsOf(cost);
         measured = cost.measured();
     }
 
@@ -227,7 +236,10 @@ public final class WriteWindow {
         inflated |= !measured && !(overfull && lastWasOverfull);
         lastWasOverfull = overfull;
         if (writes.largeLoadRows() == 0) {
-            endedWorkSeconds += cost.workSeconds();
+            endedWorkSeconds += lasting.secondsOf(cost);
+            if (runningRows.total() > 0) {
+                lasting.learn(cost);
+            }
         } else if (runningRows.total() >= writes.largeLoadRows()) {
             endedWorkSeconds += cost.without(PartSize.TARGET_SECONDS).workSeconds();
         } else {
@@ -337,6 +349,17 @@ public final class WriteWindow {
             end = Optional.of(write.point);
         }
         return Optional.empty();
+    }
+
+    /**
+     * A replay is quicker than epochs beside a backfill. But a write may have waited for two of those before the fault, so that is
+     * counted on only as far as the three together fit.
+     */
+    private double secondsToReplay(UnsavedWork all, UnsavedWork unseen) {
+        double crowded = fixed.seconds() + all.secondsToReplay(mostEpochRows);
+        double alone = crowded / lasting.crowding();
+        double inAll = 2 * fixed.seconds() + unseen.secondsApart() + alone;
+        return Math.clamp(WindowFill.SECONDS * inAll / TWO_EPOCHS_AND_A_REPLAY, alone, crowded);
     }
 
     /** An epoch is full by its work, or by the memory that its rows take. */
