@@ -1,5 +1,6 @@
 package dev.shunt.planner.reuse;
 
+import java.util.Comparator;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
@@ -177,7 +178,17 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
         conjuncts.addAll(lead);
         return reasons.isEmpty()
                 ? Optional.empty()
-                : Optional.of(LookupTree.trimmed(edge.withFilter(Expressions.and(List.copyOf(conjuncts)))));
+                : Optional.of(LookupTree.trimmed(edge.withFilter(Expressions.and(conjuncts.stream().sorted(Comparator.comparing(Difference::seeksAFailure)).toList()))));
+    }
+
+    /** That is what a check's filter ends in. It computes a whole formula, which only the rows that differ need. */
+    private static boolean seeksAFailure(Expression conjunct) {
+        return conjunct instanceof Expression.Call not
+                && not.function() == Function.NOT
+                && not.argument(0) instanceof Expression.Call test
+                && test.function() == Function.IS_NULL
+                && test.argument(0) instanceof Expression.Call failure
+                && failure.function() == Function.FAILURE_OF;
     }
 
     /** Which of the rows that pass the first filter do not pass the second, for which it may be NULL. Empty if none. */

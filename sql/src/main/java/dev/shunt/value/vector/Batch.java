@@ -24,6 +24,9 @@ public final class Batch {
     private final int[] rowsOfParent;
     private final Int2ObjectMap<Vector> columns = new Int2ObjectOpenHashMap<>();
     private Map<Object, Vector> results;
+    /** By the condition's values. Readers that have the same filter get the same batch, and so share what is computed of it. */
+    private Map<Vector, Batch> passed;
+
     private long longResultBytes;
 
     /** The first {@code size} of a source's {@code rows}, which are at most {@link Vector#MOST_ROWS}. */
@@ -79,9 +82,12 @@ public final class Batch {
         return result;
     }
 
-    /** Notes that a result which is being computed for these rows has long values. */
+    /** Notes that a result which is being computed for these rows has long values. No wider batch then keeps this one alive. */
     public void countLongResults(long bytes) {
         longResultBytes += bytes;
+        for (Batch wider = parent; bytes > 0 && wider != null; wider = wider.parent) {
+            wider.passed = null;
+        }
     }
 
     /** The long values that this batch, and those that include it, have had computed. */
@@ -122,6 +128,11 @@ public final class Batch {
         if (Vectors.isAlways(true, condition)) {
             return this;
         }
+        passed = passed == null ? new IdentityHashMap<>(2) : passed;
+        return passed.computeIfAbsent(condition, this::selectWhere);
+    }
+
+    private Batch selectWhere(Vector condition) {
         long[] truths = Vectors.truths(condition, size);
         var wanted = new int[size];
         int count = 0;
