@@ -151,6 +151,9 @@ final class NumberKernels {
         if (type.kind().textual()) {
             return TextKernels.cast(o);
         }
+        if (o.kind(0).textual()) {
+            return TextKernels.parse(o);
+        }
         if (o.kind(0) == Type.Kind.DOUBLE && type.kind().integral()) {
             return o.unary(0, (value, size) -> {
                 Longs rounded = DoubleKernels.toIntegers(value, size);

@@ -72,6 +72,37 @@ final class SearchKernels {
                 }));
     }
 
+    /** Only of characters of one byte. */
+    static Kernel trim(KernelOperands o) {
+        String unwanted = o.count() == 1 ? " " : constantText(o, 1).orElse(null);
+        if (unwanted == null || unwanted.chars().anyMatch(each -> each > Byte.MAX_VALUE)) {
+            return null;
+        }
+        boolean atStart = o.call().function() != Function.RTRIM;
+        boolean atEnd = o.call().function() != Function.LTRIM;
+        return over(
+                o.get(0),
+                texts -> texts.parts((bytes, from, until) -> {
+                    int start = from;
+                    int end = until;
+                    while (atStart && start < end && unwanted.indexOf(bytes.charAt(start)) >= 0) {
+                        start++;
+                    }
+                    while (atEnd && start < end && unwanted.indexOf(bytes.charAt(end - 1)) >= 0) {
+                        end--;
+                    }
+                    return Utf8Search.part(start, end);
+                }));
+    }
+
+    static Kernel replace(KernelOperands o) {
+        String sought = constantText(o, 1).orElse("");
+        return constantText(o, 2)
+                .filter(_ -> !sought.isEmpty())
+                .map(replacement -> over(o.get(0), texts -> texts.replaced(sought, replacement)))
+                .orElse(null);
+    }
+
     static Kernel substring(KernelOperands o) {
         Object length = o.count() > 2 ? o.constant(2) : (Object) (long) Integer.MAX_VALUE;
         return o.constant(1) instanceof Long start && start >= 1 && length instanceof Long count && count >= 0

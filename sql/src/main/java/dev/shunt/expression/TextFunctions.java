@@ -49,6 +49,7 @@ final class TextFunctions {
         return function()
                 .takes("text -> text; text, text -> text")
                 .by(o -> o.withDefault(2, " ").binary(trim))
+                .inBatches(SearchKernels::trim)
                 .neverFails();
     }
 

@@ -1,5 +1,7 @@
 package dev.shunt.expression;
 
+import java.util.EnumSet;
+import java.util.Set;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.builtin.Texts;
 import dev.shunt.value.LongForm;
@@ -15,6 +17,9 @@ import java.util.stream.Stream;
 
 /** The functions that keys are made with, as in {@code md5(shop || '-' || id)}, for batches of short texts. */
 final class TextKernels {
+    private static final Set<Type.Kind> PARSED =
+            EnumSet.of(Type.Kind.NUMERIC, Type.Kind.BOOLEAN, Type.Kind.DATE, Type.Kind.TIMESTAMP);
+
     private TextKernels() {}
 
     /** Null for any cast but that of an integer to TEXT. */
@@ -23,6 +28,16 @@ final class TextKernels {
             return null;
         }
         return o.unary(0, TextKernels::ofIntegers);
+    }
+
+    /** A cast of a text. Null unless it is to a type that has plain forms. */
+    static Kernel parse(KernelOperands o) {
+        Type type = o.call().type();
+        if (!type.kind().integral() && !PARSED.contains(type.kind())) {
+            return null;
+        }
+        Kernel operand = o.get(0);
+        return batch -> operand.apply(batch) instanceof Utf8Vector texts ? texts.parsed(type, batch.size()) : null;
     }
 
     private static Utf8Vector ofIntegers(Longs numbers, int size) {

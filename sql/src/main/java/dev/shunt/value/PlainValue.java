@@ -10,7 +10,6 @@ public final class PlainValue {
     private final Type type;
     private final Span text = new Span();
 
-    /** Null for a text. */
     private LongForm form;
 
     private long bits;
@@ -33,6 +32,15 @@ public final class PlainValue {
             case TIMESTAMP -> isUnconstrained() && take(LongForm.TIMESTAMP, DateTimeText.plainTimestamp(text));
             default -> false;
         };
+    }
+
+    /** That of the last value. Null for a text. */
+    public LongForm form() {
+        return form;
+    }
+
+    public long bits() {
+        return bits;
     }
 
     /** As {@link RowCodec#write(ByteWriter, Object)}. */

@@ -1,5 +1,10 @@
 package dev.shunt.expression.vector;
 
+import static dev.shunt.expression.Function.CAST;
+import static dev.shunt.expression.Function.REPLACE;
+import static dev.shunt.expression.Function.RTRIM;
+import static dev.shunt.expression.Function.LTRIM;
+import static dev.shunt.expression.Function.BTRIM;
 import static dev.shunt.expression.Function.AND;
 import static dev.shunt.expression.Function.CASE;
 import static dev.shunt.expression.Function.COALESCE;
@@ -71,6 +76,10 @@ public final class VectorCompiler {
             SUBSTR,
             LEFT,
             SPLIT_PART,
+            BTRIM,
+            LTRIM,
+            RTRIM,
+            REPLACE,
             AND,
             OR,
             CASE,
@@ -78,7 +87,7 @@ public final class VectorCompiler {
             LESS);
 
     /** Even with their kernels they are too dear to compute for rows that do not need them, and a long result can stop the work. */
-    private static final Set<dev.shunt.expression.Function> MAKE_TEXT = EnumSet.of(CONCATENATE, CONCAT, CONCAT_WS, MD5);
+    private static final Set<dev.shunt.expression.Function> MAKE_TEXT = EnumSet.of(CONCATENATE, CONCAT, CONCAT_WS, MD5, REPLACE);
 
     private final Map<Expression, VectorEvaluator> compiled = new HashMap<>();
     /** Hashing an expression takes as long as it is deep, so those that were met before are found by identity. */
@@ -146,14 +155,20 @@ public final class VectorCompiler {
         if (kernel == null) {
             return remembered(byRow::evaluate, false);
         }
-        boolean makesText = MAKE_TEXT.contains(call.function());
-        Kernel inBatches = makesText ? metered(kernel, operands.all) : kernel;
+        boolean isDear = MAKE_TEXT.contains(call.function()) || parsesText(call);
+        Kernel inBatches = isDear ? metered(kernel, operands.all) : kernel;
+        Function<Batch, Vector> computation = batch -> {
+            Vector result = inBatches.apply(batch);
+            return result == null ? byRow.evaluate(batch) : result;
+        };
         return remembered(
-                batch -> {
-                    Vector result = inBatches.apply(batch);
-                    return result == null ? byRow.evaluate(batch) : result;
-                },
-                operands.allCheap && !makesText);
+                isDear ? new OncePerRun(Expressions.columns(call), computation) : computation,
+                operands.allCheap && !isDear);
+    }
+
+    /** It is dear for each row that fails, and a CASE often keeps just those from it. */
+    private static boolean parsesText(Call call) {
+        return call.function() == CAST && call.argument(0).type().kind().textual();
     }
 
     /** The batch remembers the operands, so only the call's own time counts. */
@@ -186,7 +201,7 @@ public final class VectorCompiler {
 
     private static boolean needsNoStrings(Expression part) {
         return !(part instanceof Call call)
-                || (OF_BYTES.contains(call.function())
+                || ((OF_BYTES.contains(call.function()) || parsesText(call))
                         && call.arguments().stream().allMatch(VectorCompiler::needsNoStrings));
     }
 

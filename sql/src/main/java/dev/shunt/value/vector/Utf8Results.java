@@ -32,9 +32,12 @@ public final class Utf8Results {
 
     /** NULL adds nothing. */
     public void append(Utf8Vector texts, int row) {
-        int length = texts.length(row);
+        append(texts.bytes(), texts.start(row), texts.length(row));
+    }
+
+    void append(byte[] text, int from, int length) {
         reserve(length);
-        System.arraycopy(texts.bytes(), texts.start(row), bytes, used, length);
+        System.arraycopy(text, from, bytes, used, length);
         used += length;
     }
 

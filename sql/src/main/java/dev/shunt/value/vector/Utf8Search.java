@@ -80,6 +80,28 @@ public final class Utf8Search {
         return new Utf8Vector(texts.bytes(), spans);
     }
 
+    /** Both arguments are {@link #spelled}. Null if a result is too long for such a vector. */
+    public Utf8Vector replaced(String sought, String replacement) {
+        byte[] inserted = replacement.getBytes(StandardCharsets.ISO_8859_1);
+        var results = new Utf8Results(size);
+        for (int row = 0; row < size; row++) {
+            int from = texts.start(row);
+            int until = from + texts.length(row);
+            for (int at = bytes.indexOf(sought, from, until); at >= 0; at = bytes.indexOf(sought, from, until)) {
+                results.append(texts.bytes(), from, at - from);
+                results.append(inserted, 0, inserted.length);
+                from = at + sought.length();
+            }
+            results.append(texts.bytes(), from, until - from);
+            if (texts.isNull(row)) {
+                results.endRowAsNull();
+            } else {
+                results.endRow();
+            }
+        }
+        return results.build();
+    }
+
     /** Rows that share their bytes, as those from a dictionary do, are mostly measured once. */
     private long[] apply(Measure measure) {
         long[] spans = texts.spans();

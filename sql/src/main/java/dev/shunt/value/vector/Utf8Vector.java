@@ -1,5 +1,8 @@
 package dev.shunt.value.vector;
 
+import dev.shunt.value.LongForm;
+import dev.shunt.value.Type;
+import dev.shunt.value.PlainValue;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
 import dev.shunt.value.RowCodec;
@@ -247,6 +250,29 @@ public record Utf8Vector(byte[] bytes, long[] spans) implements Vector {
             sum += length == 0 ? 0 : bytes[start] ^ bytes[start + length - 1];
         }
         return sum;
+    }
+
+    /** The values of a type that has a long form. Null unless all are {@linkplain PlainValue plain}, and have the same form. */
+    public Longs parsed(Type type, int size) {
+        var value = new PlainValue(type);
+        var values = new long[size];
+        var nulls = new boolean[size];
+        boolean anyNull = false;
+        LongForm form = null;
+        for (int row = 0; row < size; row++) {
+            nulls[row] = isNull(row);
+            anyNull |= nulls[row];
+            if (!nulls[row]) {
+                if (!value.tryRead(bytes, start(row), start(row) + length(row))
+                        || value.form() == null
+                        || (form != null && form != value.form())) {
+                    return null;
+                }
+                form = value.form();
+                values[row] = value.bits();
+            }
+        }
+        return form == null ? null : new Longs(form, values, anyNull ? nulls : null);
     }
 
     /** With a string for each row. */

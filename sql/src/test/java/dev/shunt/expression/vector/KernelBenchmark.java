@@ -34,6 +34,8 @@ final class KernelBenchmark {
             "CASE WHEN lower(t) LIKE '%ipad%' THEN 'tablet' WHEN t ILIKE '%mobi%' THEN 'phone' ELSE 'other' END",
             "split_part(split_part(t, '?', 1), '/', 4)",
             "substring(t FROM 'source=([a-z]+)')",
+            "replace(lower(trim(t)), '/', '_')",
+            "split_part(t, 'item=', 2)::bigint",
             "to_char(ts, 'YYYY-MM')",
             "o ->> 'locale'",
             "w ->> 'locale'",

@@ -1,5 +1,7 @@
 package dev.shunt.expression.vector;
 
+import dev.shunt.value.vector.Utf8Vector;
+import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.expression.Evaluator;
@@ -35,6 +37,51 @@ class VectorCompilerTest {
         counting.compile(SampleTable.parse("coalesce(strpos(t, v), 0)")).evaluate(batch);
 
         assertThat(results).hasSize(1);
+    }
+
+    @Test
+    void readersThatHaveOneFilterShareWhatFollowsIt() {
+        var calls = new AtomicInteger();
+        var counting = new VectorCompiler(call -> {
+            calls.incrementAndGet();
+            return call.get();
+        });
+
+        for (int reader = 0; reader < 3; reader++) {
+            Batch passed = batch.where(counting.compile(SampleTable.parse("i < j")).evaluate(batch));
+            assertThat(passed.size()).isBetween(1, ROWS - 1);
+            counting.compile(SampleTable.parse("strpos(t, v)")).evaluate(passed);
+        }
+
+        assertThat(calls).hasValue(1);
+    }
+
+    @Test
+    void aFilterKeepsNoLongValuesAlive() {
+        Vector condition = compiler.compile(SampleTable.parse("i < j")).evaluate(batch);
+        Batch passed = batch.where(condition);
+
+        compiler.compile(SampleTable.parse("repeat('x', 9000 + i % 2)")).evaluate(passed);
+
+        assertThat(batch.where(condition)).isNotSameAs(passed);
+    }
+
+    @Test
+    void aKeyIsMadeOnceForEachRunOfNeighbours() {
+        Expression key = SampleTable.parse("md5(i || '-' || j)");
+        int[] rows = IntStream.range(0, ROWS).map(row -> row * row / 300).toArray();
+        var sizes = new ArrayList<Integer>();
+        var watching = new VectorCompiler(call -> {
+            Vector result = call.get();
+            sizes.add(((Utf8Vector) result).spans().length);
+            return result;
+        });
+
+        Vector keys = watching.compile(key).evaluate(new Batch(VectorEvaluatorTest::read, rows, ROWS));
+
+        assertThat(sizes).isNotEmpty().allMatch(size -> size <= rows[ROWS - 1] + 1);
+        Vector plain = compiler.compile(key).evaluate(batch);
+        IntStream.range(0, ROWS).forEach(row -> assertThat(keys.get(row)).isEqualTo(plain.get(rows[row])));
     }
 
     /** An estimate adds up what the meter sees. */

@@ -205,11 +205,6 @@ class VectorEvaluatorTest {
     void soDoFunctionsOfTextsInBytes() {
         Object[] texts = {"@AZ[`az{ Éé\u00c1\u3041 Mixed", null, "", "x", "A".repeat(30), "é/x//😀é/", "x%x", "xx", "é"
         };
-        var bytes = new VectorBuilder(texts.length);
-        var encoded = new ByteReader(RowCodec.encode(texts), 1);
-        Stream.of(texts).forEach(_ -> bytes.read(encoded));
-        Vector column = bytes.build();
-        assertThat(column).isInstanceOf(Utf8Vector.class);
         for (String sql : List.of(
                 "lower(t)",
                 "upper(t)",
@@ -244,14 +239,58 @@ class VectorEvaluatorTest {
                 "CASE WHEN t LIKE '%x%' AND length(t) < 3 THEN 'few' WHEN t ILIKE 'a%' THEN left(t, 2) END",
                 "md5(left(t, 1))",
                 "substring(t FROM '(.)x')",
+                "trim(t)",
+                "trim(t, 'xA')",
+                "ltrim(t, '@x')",
+                "rtrim(t, '/x')",
+                "trim(t, 'é')",
+                "trim(t, '')",
+                "replace(t, 'x', 'éé')",
+                "replace(t, 'AA', '')",
+                "replace(t, 'é', 'e')",
+                "replace(t, '', 'e')",
+                "replace(t, 'A', '%s')".formatted("B".repeat(40)),
                 "lower(t) <> t")) {
-            Expression expression = SampleTable.parse(sql);
+            compareInBytes(sql, texts);
+        }
+    }
+
+    @Test
+    void soDoCastsOfTextsInBytes() {
+        List<Object[]> batches = List.of(
+                new Object[] {"7", null, "-12", "007", "32767"},
+                new Object[] {"7", "32768", "2147483648", "-9223372036854775808", "9223372036854775808"},
+                new Object[] {"7", " 8", "+9", "", "-", "x"},
+                new Object[] {"1.50", "-0.25", "99.99", "-0.00"},
+                new Object[] {"1.5", "2.25", "3", "100.00", "0.125", "1e2"},
+                new Object[] {"t", "false", null},
+                new Object[] {"2026-03-01", "2024-02-29", null},
+                new Object[] {"2026-03-01", "2026-02-29"},
+                new Object[] {"2026-03-01 12:30:00", "2026-03-01 12:30:00.25", "1999-12-31 23:59:59"});
+        for (String type : List.of(
+                "smallint", "int", "bigint", "numeric", "numeric(4, 2)", "boolean", "date", "timestamp", "timestamp(0)")) {
+            for (Object[] texts : batches) {
+                compareInBytes("t::" + type, texts);
+                compareInBytes("trim(t)::%s IS NULL".formatted(type), texts);
+            }
+        }
+    }
+
+    private static void compareInBytes(String sql, Object[] texts) {
+        var bytes = new VectorBuilder(texts.length);
+        var encoded = new ByteReader(RowCodec.encode(texts), 1);
+        Stream.of(texts).forEach(_ -> bytes.read(encoded));
+        Vector column = bytes.build();
+        assertThat(column).isInstanceOf(Utf8Vector.class);
+        Expression formula = SampleTable.parse(sql);
+        for (Expression expression :
+                List.of(formula, new Expression.Call(Function.FAILURE_OF, List.of(formula), Type.TEXT))) {
             Vector results = VectorEvaluator.of(expression).evaluate(Batch.of(texts.length, _ -> column));
             for (int row = 0; row < texts.length; row++) {
                 Object[] values =
                         Collections.nCopies(ROWS.getFirst().length, texts[row]).toArray();
                 assertThat(results.get(row))
-                        .as(sql)
+                        .as("%s of %s", sql, texts[row])
                         .isEqualTo(Evaluator.lenient(expression).evaluate(values));
             }
         }
