@@ -59,6 +59,44 @@ class SessionStoresTest {
     }
 
     @Test
+    void shortSessionsStoreNoDistinctValuesBesideAHashOfTheirKey() {
+        Plan plan = plan("""
+                CREATE VIEW sessions AS SELECT md5(who || nr), who, nr, count(DISTINCT page) FROM numbered GROUP BY 1, 2, 3;
+                """);
+        try (EngineRig engine = EngineRig.inMemory(1, 2, 1)) {
+            engine.fill(plan.transition(), 10_000);
+            engine.write(
+                    plan.next().dataflow(),
+                    LongStream.range(0, 100)
+                            .mapToObj(id -> EngineRig.upsert(
+                                    plan.next().catalog().tables().get("hits"), id, "someone", id, id * 10))
+                            .toList());
+
+            assertThat(groupsOf(plan).stream().mapToLong(groups -> engine.written(groups.id())).sum())
+                    .isEqualTo(SESSIONS);
+        }
+    }
+
+    @Test
+    void eventsFindTheirOwnersFromTheirStack() {
+        Plan plan = plan("""
+                CREATE TABLE people (who TEXT PRIMARY KEY, country TEXT);
+                CREATE VIEW facts AS SELECT * FROM numbered LEFT JOIN people USING (who);
+                """);
+
+        assertThat(plan.next().dataflow().stores()).noneMatch(Store.Index.class::isInstance);
+    }
+
+    @Test
+    void aKeyIsWatchedOnlyIfItCanBeTooLong() {
+        String counted = "CREATE VIEW visits AS SELECT at, count(DISTINCT md5(%s || '-' || nr)) FROM numbered GROUP BY 1;";
+
+        assertThat(plan(counted.formatted("coalesce(page::text, 'none')")).next().dataflow().stores())
+                .noneMatch(Store.Check.class::isInstance);
+        assertThat(plan(counted.formatted("who")).next().dataflow().stores()).anyMatch(Store.Check.class::isInstance);
+    }
+
+    @Test
     void sessionsFindTheirOwnersTotalsWithoutCopies() {
         Plan plan = plan("""
                 CREATE VIEW sessions AS SELECT nr, who, min(at) AS began FROM numbered GROUP BY 1, 2;

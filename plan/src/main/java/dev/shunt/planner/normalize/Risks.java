@@ -1,5 +1,7 @@
 package dev.shunt.planner.normalize;
 
+import java.util.EnumSet;
+import java.util.Set;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
@@ -22,6 +24,14 @@ import java.util.OptionalInt;
  * Decides which expressions need watching. It knows more than {@link Facts} does: a group has at least one row, and counts and sums of INTs are within their {@link TotalLimits}.
  */
 public final class Risks {
+    private static final Set<Type.Kind> PRINTED_BRIEFLY =
+            EnumSet.of(Type.Kind.BOOLEAN, Type.Kind.DATE, Type.Kind.TIMESTAMP, Type.Kind.UUID);
+    private static final Set<Function> JOINING =
+            EnumSet.of(Function.CAST, Function.COALESCE, Function.CONCATENATE, Function.CONCAT);
+    // Their product is far below the limit of a text.
+    private static final int LONGEST_SHORT_TEXT = 1_000;
+    private static final int MOST_SHORT_PARTS = 1_000;
+
     private final Map<Term, Integer> numbers = new HashMap<>();
 
     private Risks() {}
@@ -46,8 +56,27 @@ public final class Risks {
     /** Whether some part of it can be too long. That stops whatever computes it, and does not count as a failure. */
     public static boolean canOutgrowLimit(Term term) {
         return term instanceof Term.Call call
-                && (call.function().descriptor().canOutgrowLimit()
+                && ((call.function().descriptor().canOutgrowLimit() && !isShort(call))
                         || call.arguments().stream().anyMatch(Risks::canOutgrowLimit));
+    }
+
+    /** Whether it is printed in a few characters for each of its parts, as a surrogate key of integers and times is. */
+    private static boolean isShort(Term term) {
+        Type.Kind kind = term.type().kind();
+        if (kind.integral() || PRINTED_BRIEFLY.contains(kind)) {
+            return true;
+        }
+        return switch (term) {
+            case Term.Leaf _ -> false;
+            case Term.Literal literal ->
+                literal.constant().value() instanceof String text && text.length() <= LONGEST_SHORT_TEXT;
+            case Term.Call call ->
+                call.function() == Function.MD5
+                        || (call.type().equals(Type.TEXT)
+                                && call.size() <= MOST_SHORT_PARTS
+                                && JOINING.contains(call.function())
+                                && call.arguments().stream().allMatch(Risks::isShort));
+        };
     }
 
     /** Whether all that can fail in it is taking text out of a JSON. */
