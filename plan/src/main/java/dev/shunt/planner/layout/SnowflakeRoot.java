@@ -57,7 +57,7 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
         if (!given.isEmpty()
                 && allGoBy(given, first)
                 && first.stream().allMatch(step -> partitionWidth(step, blueprint) == given.size())
-                && !isPickedByAResult(operand.rows())
+                && !keepsFirstRows(operand.rows())
                 && blueprint.isStackedBy(root, given)) {
             return new SnowflakeRoot(
                     blueprint.taps(Rows.of(root.atom()), own), _ -> false, columnsOf(given, given), true);
@@ -81,9 +81,9 @@ record SnowflakeRoot(List<Tap> taps, Predicate<Term> tested, Map<Term, Expressio
                         term -> term, term -> new Port(Port.LEFT, stored.indexOf(term)).read(term.type())));
     }
 
-    /** As the first row of each session is. An index holds only those, and spares each reader the windows over all the others. */
-    private static boolean isPickedByAResult(Rows rows) {
-        return Terms.leaves(rows.conjuncts()).stream().anyMatch(Term.Leaf::isComputedByARanking);
+    /** As of each session. An index holds only those, and a write then renumbers no others. */
+    private static boolean keepsFirstRows(Rows rows) {
+        return RankBounds.onAStack(rows, rows.instances().getFirst()).isPresent();
     }
 
     private static boolean allGoBy(List<Term> key, List<Step> lookups) {

@@ -76,6 +76,7 @@ final class ShortRuns {
         }
         return WindowLayer.of(lower, live)
                 .flatMap(below -> of(below, keys, keys, calls, live)
+                        .or(() -> of(below, Dependencies.minimal(input, keys), keys, calls, live))
                         .or(() -> runsBehind(keys, lower).flatMap(parts -> of(below, parts, keys, calls, live))));
     }
 

@@ -28,7 +28,7 @@ record EdgePair(Edge old, Edge next, int lookupsApart) {
         return new EdgePair(both.getFirst(), both.getLast(), apart);
     }
 
-    /** Only a scan reads a stack, so the columns of a join stay as they are. */
+    /** No binary join reads a stack, so its columns stay as they are. */
     private static Edge ontoSuccessors(Edge old, Input other, ReuseState reuse) {
         Edge moved = ontoForks(old, other, reuse);
         return reuse.wider().anyIn(old.input()) ? moved : reuse.wider().renumbered(moved);
