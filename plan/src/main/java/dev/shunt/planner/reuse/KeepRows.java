@@ -42,7 +42,7 @@ final class KeepRows implements ReuseRule<WantedRows> {
     private static PlacedStore keep(WantedRows wanted, Label label) {
         List<Integer> positions = positionsIn(label, wanted.design());
         Store.Derived store = wanted.reuse().live().store(label);
-        wanted.arranged(store, positions, KeepRows::readsNoMore)
+        wanted.arranged(store, positions, (old, edge) -> wanted.edges().size() == 1 && readsNoMore(old, edge))
                 .ifPresent(preferred -> wanted.reuse().keep(Part.whole(store.id()), preferred));
         wanted.reuse().put(store, wanted.label(store.id(), positions).withColumns(label.columns()));
         return new PlacedStore(store.id(), positions);

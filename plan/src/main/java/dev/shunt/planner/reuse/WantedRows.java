@@ -46,22 +46,28 @@ record WantedRows(RowDesign design, List<RowDesign.Column> columns, List<Edge> e
     }
 
     /**
-     * The new edges with the store's columns. Unread ones are taken from the only old edge, if it has the same input.
+     * The new edges with the store's columns. Each takes the unread ones from the only old edge that has the same input.
      *
      * @param positions may go on beyond the store's
      */
     Optional<List<Edge>> arranged(Store.Derived store, List<Integer> positions, BiPredicate<Edge, Edge> sameInput) {
         List<Edge> before = reuse.circuit().edgesInto(Part.whole(store.id()));
-        Edge old = before.getFirst();
         int width = Math.max(
-                old.columns().size(),
+                before.getFirst().columns().size(),
                 1 + positions.stream().mapToInt(each -> each).max().orElse(-1));
         boolean hasUnread = width > positions.size();
-        if (hasUnread && (before.size() > 1 || edges.size() > 1 || !sameInput.test(old, edges.getFirst()))) {
+        if (hasUnread && before.size() != edges.size()) {
             return Optional.empty();
         }
         var arranged = new ArrayList<Edge>();
         for (Edge own : edges) {
+            List<Edge> alike = hasUnread
+                    ? before.stream().filter(each -> sameInput.test(each, own)).toList()
+                    : before.subList(0, 1);
+            if (alike.size() != 1) {
+                return Optional.empty();
+            }
+            Edge old = alike.getFirst();
             EdgePair pair = hasUnread ? EdgePair.of(old, own, reuse) : new EdgePair(old, own, 0);
             Edge edge = pair.next();
             var row = new ArrayList<>(pair.old().columns());

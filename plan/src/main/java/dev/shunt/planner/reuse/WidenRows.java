@@ -1,5 +1,6 @@
 package dev.shunt.planner.reuse;
 
+import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.Widening;
@@ -88,7 +89,10 @@ final class WidenRows implements ReuseRule<WantedRows> {
                 .toList());
     }
 
-    /** Identities say nothing of a column that is not read, so a store that has one needs the proof of a patch. */
+    /**
+     * Identities say nothing of a column that is not read, so a store that has one must be fed just as before, or needs the proof of a patch.
+     * A column whose new formula changes too many rows for a fork is thus written beside the old one.
+     */
     private static Optional<Match> withTheSameRows(WantedRows wanted, Label label) {
         List<Integer> places = IntStream.range(0, wanted.columns().size())
                 .mapToObj(column -> column < wanted.design().fixedWidth()
@@ -96,7 +100,23 @@ final class WidenRows implements ReuseRule<WantedRows> {
                         : label.find(wanted.columns().get(column).id()).orElse(Pairing.NONE))
                 .toList();
         return match(wanted, wanted.reuse().live().store(label), places, label::store)
-                .filter(match -> match.edges.getFirst().columns().size() == places.size());
+                .filter(match -> {
+                    int unread = match.edges.getFirst().columns().size() - places.size();
+                    return unread == 0
+                            || (unread <= MOST_UNREAD_SHARE * match.width
+                                    && match.decidingWidth.isPresent()
+                                    && isFedAsBefore(match, wanted.reuse()));
+                });
+    }
+
+    private static boolean isFedAsBefore(Match match, ReuseState reuse) {
+        var before = new ArrayList<>(reuse.circuit().edgesInto(Part.whole(match.live.id())));
+        for (Edge edge : match.edges) {
+            if (!before.remove(LookupTree.trimmed(edge.withColumns(edge.columns().subList(0, match.width))))) {
+                return false;
+            }
+        }
+        return before.isEmpty();
     }
 
     /** Were all columns stored again anyway, the fork would only add work. */
