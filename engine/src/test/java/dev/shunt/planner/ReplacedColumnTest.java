@@ -47,9 +47,12 @@ class ReplacedColumnTest {
                 rig.sized(RandomSizes.of(seed));
                 rig.epoch(writes.next(rig.live().catalog(), 60), 0);
 
-                assertThat(stackAfter(rig, graph("s || b", "true")).widenedFrom()).isPresent();
-                assertThat(stackAfter(rig, graph("s || b", "id % 9 > 0")).forkOf()).isPresent();
-                assertThat(stackAfter(rig, graph("s || c", "id % 9 > 0")).widenedFrom()).isEmpty();
+                assertThat(stackAfter(rig, graph("s || b", "true")).widenedFrom())
+                        .isPresent();
+                assertThat(stackAfter(rig, graph("s || b", "id % 9 > 0")).forkOf())
+                        .isPresent();
+                assertThat(stackAfter(rig, graph("s || c", "id % 9 > 0")).widenedFrom())
+                        .isEmpty();
             }
         }
     }

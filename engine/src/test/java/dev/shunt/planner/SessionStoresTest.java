@@ -72,7 +72,9 @@ class SessionStoresTest {
                                     plan.next().catalog().tables().get("hits"), id, "someone", id, id * 10))
                             .toList());
 
-            assertThat(groupsOf(plan).stream().mapToLong(groups -> engine.written(groups.id())).sum())
+            assertThat(groupsOf(plan).stream()
+                            .mapToLong(groups -> engine.written(groups.id()))
+                            .sum())
                     .isEqualTo(SESSIONS);
         }
     }
@@ -89,9 +91,13 @@ class SessionStoresTest {
 
     @Test
     void aKeyIsWatchedOnlyIfItCanBeTooLong() {
-        String counted = "CREATE VIEW visits AS SELECT at, count(DISTINCT md5(%s || '-' || nr)) FROM numbered GROUP BY 1;";
+        String counted =
+                "CREATE VIEW visits AS SELECT at, count(DISTINCT md5(%s || '-' || nr)) FROM numbered GROUP BY 1;";
 
-        assertThat(plan(counted.formatted("coalesce(page::text, 'none')")).next().dataflow().stores())
+        assertThat(plan(counted.formatted("coalesce(page::text, 'none')"))
+                        .next()
+                        .dataflow()
+                        .stores())
                 .noneMatch(Store.Check.class::isInstance);
         assertThat(plan(counted.formatted("who")).next().dataflow().stores()).anyMatch(Store.Check.class::isInstance);
     }

@@ -1,6 +1,8 @@
 package dev.shunt.expression;
 
 import dev.shunt.expression.Expression.Call;
+import dev.shunt.expression.builtin.Jsons;
+import dev.shunt.value.JsonMembers;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Batch;
 import dev.shunt.value.vector.Vector;
@@ -81,6 +83,13 @@ final class FailureKernel {
                     call,
                     (batch, suspects) -> markDivisions(
                             both.getFirst().apply(batch), both.getLast().apply(batch), suspects));
+        } else if (unguarded && takesAMember(call)) {
+            Kernel members = compiler.compile(call);
+            Kernel documents = compiler.compile(call.argument(0));
+            Object key = ((Expression.Constant) call.argument(1)).value();
+            suspicions.put(
+                    call,
+                    (batch, suspects) -> markOddMembers(members.apply(batch), documents.apply(batch), key, suspects));
         } else if (call.function().propagatesNull() && (unguarded || compiler.isCheap(call))) {
             operands = operandsOf(call, compiler).toList();
             Kernel result = compiler.compile(call);
@@ -122,13 +131,32 @@ final class FailureKernel {
         }
     }
 
+    private static boolean takesAMember(Call call) {
+        return (call.function() == Function.JSON_CHILD || call.function() == Function.JSON_CHILD_TEXT)
+                && call.argument(1) instanceof Expression.Constant(String _, Type _);
+    }
+
+    /** Most events lack most members, and that is no failure. It takes an escape or great depth in a JSON, and a member that is there in a JSONB. */
+    private static void markOddMembers(Vector members, Vector documents, Object key, boolean[] suspects) {
+        for (int row = 0; row < suspects.length; row++) {
+            if (members.isNull(row) && !documents.isNull(row)) {
+                Object document = documents.get(row);
+                suspects[row] |= document instanceof String text
+                        ? !JsonMembers.canSearch(text)
+                        : Jsons.child(document, key) != null;
+            }
+        }
+    }
+
     /** A kernel may take in calls that have none of their own. If those pass NULL on, their arguments are its operands. */
     private static Stream<Expression> operandsOf(Call call, Kernel.Compiler compiler) {
         return call.arguments().stream()
-                .flatMap(argument ->
-                        argument instanceof Call inner && inner.function().propagatesNull() && !compiler.isCheap(inner)
-                                ? operandsOf(inner, compiler)
-                                : Stream.of(argument));
+                .flatMap(argument -> argument instanceof Call inner
+                                && inner.function().propagatesNull()
+                                && !compiler.isCheap(inner)
+                                && !takesAMember(inner)
+                        ? operandsOf(inner, compiler)
+                        : Stream.of(argument));
     }
 
     /** Not NULL for a row that fails in a condition, or in the result that it takes. */

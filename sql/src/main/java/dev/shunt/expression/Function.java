@@ -239,7 +239,10 @@ public enum Function {
     OVERLAY(function()
             .takes("text, text, int -> text; text, text, int, int -> text")
             .by(o -> o.many(TextFunctions::overlay))),
-    REPLACE(function().takes("text, text, text -> text").by(o -> o.ternary(Texts::replace)).inBatches(SearchKernels::replace)),
+    REPLACE(function()
+            .takes("text, text, text -> text")
+            .by(o -> o.ternary(Texts::replace))
+            .inBatches(SearchKernels::replace)),
     STRPOS(function("position")
             .takes("text, text -> int")
             .by(o -> o.binary(Texts::position))

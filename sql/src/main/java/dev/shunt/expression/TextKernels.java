@@ -1,7 +1,5 @@
 package dev.shunt.expression;
 
-import java.util.EnumSet;
-import java.util.Set;
 import dev.shunt.expression.Expression.Call;
 import dev.shunt.expression.builtin.Texts;
 import dev.shunt.value.LongForm;
@@ -12,7 +10,9 @@ import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import dev.shunt.value.vector.Vector.Longs;
 import java.security.MessageDigest;
+import java.util.EnumSet;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.Stream;
 
 /** The functions that keys are made with, as in {@code md5(shop || '-' || id)}, for batches of short texts. */

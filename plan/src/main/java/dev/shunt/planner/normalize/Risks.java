@@ -1,7 +1,5 @@
 package dev.shunt.planner.normalize;
 
-import java.util.EnumSet;
-import java.util.Set;
 import dev.shunt.expression.Expression;
 import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
@@ -15,10 +13,12 @@ import dev.shunt.planner.form.Terms;
 import dev.shunt.planner.form.TotalLimits;
 import dev.shunt.value.Type;
 import java.math.BigDecimal;
+import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.Set;
 
 /**
  * Decides which expressions need watching. It knows more than {@link Facts} does: a group has at least one row, and counts and sums of INTs are within their {@link TotalLimits}.

@@ -1,6 +1,5 @@
 package dev.shunt.planner.reuse;
 
-import java.util.Comparator;
 import dev.shunt.algebra.JoinKind;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.expression.Expression;
@@ -18,6 +17,7 @@ import dev.shunt.planner.wiring.Port;
 import dev.shunt.planner.wiring.Truth;
 import dev.shunt.value.Type;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -178,7 +178,9 @@ record Difference(Edge old, Edge moved, List<Edge> corrections, int distance) {
         conjuncts.addAll(lead);
         return reasons.isEmpty()
                 ? Optional.empty()
-                : Optional.of(LookupTree.trimmed(edge.withFilter(Expressions.and(conjuncts.stream().sorted(Comparator.comparing(Difference::seeksAFailure)).toList()))));
+                : Optional.of(LookupTree.trimmed(edge.withFilter(Expressions.and(conjuncts.stream()
+                        .sorted(Comparator.comparing(Difference::seeksAFailure))
+                        .toList()))));
     }
 
     /** That is what a check's filter ends in. It computes a whole formula, which only the rows that differ need. */

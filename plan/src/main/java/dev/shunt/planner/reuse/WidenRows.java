@@ -1,6 +1,5 @@
 package dev.shunt.planner.reuse;
 
-import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.dataflow.Store;
 import dev.shunt.dataflow.StoreId;
 import dev.shunt.dataflow.Widening;
@@ -10,6 +9,7 @@ import dev.shunt.planner.layout.Pairing;
 import dev.shunt.planner.layout.RowDesign;
 import dev.shunt.planner.reuse.BuildStep.Method;
 import dev.shunt.planner.wiring.Edge;
+import dev.shunt.planner.wiring.LookupTree;
 import dev.shunt.planner.wiring.Part;
 import dev.shunt.planner.wiring.Stores;
 import java.util.ArrayList;
@@ -112,7 +112,8 @@ final class WidenRows implements ReuseRule<WantedRows> {
     private static boolean isFedAsBefore(Match match, ReuseState reuse) {
         var before = new ArrayList<>(reuse.circuit().edgesInto(Part.whole(match.live.id())));
         for (Edge edge : match.edges) {
-            if (!before.remove(LookupTree.trimmed(edge.withColumns(edge.columns().subList(0, match.width))))) {
+            if (!before.remove(
+                    LookupTree.trimmed(edge.withColumns(edge.columns().subList(0, match.width))))) {
                 return false;
             }
         }

@@ -1,12 +1,9 @@
 package dev.shunt.expression.vector;
 
-import static dev.shunt.expression.Function.CAST;
-import static dev.shunt.expression.Function.REPLACE;
-import static dev.shunt.expression.Function.RTRIM;
-import static dev.shunt.expression.Function.LTRIM;
-import static dev.shunt.expression.Function.BTRIM;
 import static dev.shunt.expression.Function.AND;
+import static dev.shunt.expression.Function.BTRIM;
 import static dev.shunt.expression.Function.CASE;
+import static dev.shunt.expression.Function.CAST;
 import static dev.shunt.expression.Function.COALESCE;
 import static dev.shunt.expression.Function.CONCAT;
 import static dev.shunt.expression.Function.CONCATENATE;
@@ -19,11 +16,14 @@ import static dev.shunt.expression.Function.LENGTH;
 import static dev.shunt.expression.Function.LESS;
 import static dev.shunt.expression.Function.LIKE;
 import static dev.shunt.expression.Function.LOWER;
+import static dev.shunt.expression.Function.LTRIM;
 import static dev.shunt.expression.Function.MD5;
 import static dev.shunt.expression.Function.NOT;
 import static dev.shunt.expression.Function.NOT_EQUAL;
 import static dev.shunt.expression.Function.NULLIF;
 import static dev.shunt.expression.Function.OR;
+import static dev.shunt.expression.Function.REPLACE;
+import static dev.shunt.expression.Function.RTRIM;
 import static dev.shunt.expression.Function.SPLIT_PART;
 import static dev.shunt.expression.Function.STRPOS;
 import static dev.shunt.expression.Function.SUBSTR;
@@ -87,7 +87,8 @@ public final class VectorCompiler {
             LESS);
 
     /** Even with their kernels they are too dear to compute for rows that do not need them, and a long result can stop the work. */
-    private static final Set<dev.shunt.expression.Function> MAKE_TEXT = EnumSet.of(CONCATENATE, CONCAT, CONCAT_WS, MD5, REPLACE);
+    private static final Set<dev.shunt.expression.Function> MAKE_TEXT =
+            EnumSet.of(CONCATENATE, CONCAT, CONCAT_WS, MD5, REPLACE);
 
     private final Map<Expression, VectorEvaluator> compiled = new HashMap<>();
     /** Hashing an expression takes as long as it is deep, so those that were met before are found by identity. */

@@ -1,11 +1,11 @@
 package dev.shunt.value.vector;
 
-import dev.shunt.value.LongForm;
-import dev.shunt.value.Type;
-import dev.shunt.value.PlainValue;
 import dev.shunt.value.ByteWriter;
 import dev.shunt.value.KeyCodec;
+import dev.shunt.value.LongForm;
+import dev.shunt.value.PlainValue;
 import dev.shunt.value.RowCodec;
+import dev.shunt.value.Type;
 import it.unimi.dsi.fastutil.HashCommon;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;

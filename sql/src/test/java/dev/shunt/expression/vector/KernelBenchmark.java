@@ -39,6 +39,7 @@ final class KernelBenchmark {
             "to_char(ts, 'YYYY-MM')",
             "o ->> 'locale'",
             "w ->> 'locale'",
+            "(v::json ->> 'absent')::int",
             "(v::jsonb ->> 'plan') || (v::jsonb ->> 'locale')");
 
     private KernelBenchmark() {}

@@ -1,7 +1,5 @@
 package dev.shunt.expression.vector;
 
-import dev.shunt.value.vector.Utf8Vector;
-import java.util.concurrent.atomic.AtomicInteger;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import dev.shunt.expression.Evaluator;
@@ -12,9 +10,11 @@ import dev.shunt.expression.SampleTable;
 import dev.shunt.value.Supervision;
 import dev.shunt.value.Type;
 import dev.shunt.value.vector.Batch;
+import dev.shunt.value.vector.Utf8Vector;
 import dev.shunt.value.vector.Vector;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -48,7 +48,8 @@ class VectorCompilerTest {
         });
 
         for (int reader = 0; reader < 3; reader++) {
-            Batch passed = batch.where(counting.compile(SampleTable.parse("i < j")).evaluate(batch));
+            Batch passed =
+                    batch.where(counting.compile(SampleTable.parse("i < j")).evaluate(batch));
             assertThat(passed.size()).isBetween(1, ROWS - 1);
             counting.compile(SampleTable.parse("strpos(t, v)")).evaluate(passed);
         }

@@ -268,10 +268,39 @@ class VectorEvaluatorTest {
                 new Object[] {"2026-03-01", "2026-02-29"},
                 new Object[] {"2026-03-01 12:30:00", "2026-03-01 12:30:00.25", "1999-12-31 23:59:59"});
         for (String type : List.of(
-                "smallint", "int", "bigint", "numeric", "numeric(4, 2)", "boolean", "date", "timestamp", "timestamp(0)")) {
+                "smallint",
+                "int",
+                "bigint",
+                "numeric",
+                "numeric(4, 2)",
+                "boolean",
+                "date",
+                "timestamp",
+                "timestamp(0)")) {
             for (Object[] texts : batches) {
                 compareInBytes("t::" + type, texts);
                 compareInBytes("trim(t)::%s IS NULL".formatted(type), texts);
+            }
+        }
+    }
+
+    @Test
+    void soDoMembersOfDocumentsThatAreMissingOrOdd() {
+        Object[] texts = {
+            "{\"k\": 1}",
+            "{\"j\": 1}",
+            "{\"k\": null}",
+            "{\"k\": \"x\"}",
+            "{\"k\": \"\\u0000\"}",
+            "{\"k\": {\"k\": \"\\ud800\"}}",
+            "{\"k\": 1e140000}",
+            "[1]",
+            "{\"k\"",
+            null
+        };
+        for (String type : List.of("json", "jsonb")) {
+            for (String sql : List.of("t::%s ->> 'k'", "(t::%s ->> 'k')::int", "(t::%s -> 'k' ->> 'k')::int + 1")) {
+                compareInBytes(sql.formatted(type), texts);
             }
         }
     }
