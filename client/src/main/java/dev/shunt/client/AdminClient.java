@@ -25,7 +25,7 @@ import java.io.FileNotFoundException;
 import java.math.BigDecimal;
 import java.net.ConnectException;
 import java.net.InetAddress;
-import java.nio.channels.SocketChannel;
+import java.net.Socket;
 import java.security.GeneralSecurityException;
 import java.sql.Connection;
 import java.sql.PreparedStatement;
@@ -100,7 +100,9 @@ public class AdminClient implements AutoCloseable {
         aside(UUID::randomUUID);
         aside(() -> List.of(NumberFormat.getIntegerInstance(), TimeZone.getDefault()));
         aside(() -> {
-            SocketChannel.open().close();
+            try (var socket = new Socket()) {
+                socket.setTcpNoDelay(true);
+            }
             return InetAddress.getLoopbackAddress();
         });
         aside(() -> {

@@ -6,6 +6,7 @@ import dev.shunt.change.MigrationReport;
 import dev.shunt.change.TableChange;
 import dev.shunt.cli.common.ClusterOptions;
 import dev.shunt.client.AdminClient;
+import dev.shunt.planner.explain.Classifier;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.HashSet;
@@ -22,8 +23,8 @@ final class SourceColumns {
     /** For a migration that has gone live. */
     static void await(MigrationReport migration, AdminClient client, ClusterOptions cluster) {
         List<String> altered = migration.tables().stream()
-                .filter(change -> change.action() == TableChange.Action.ALTER)
-                // What reads anything but a source is a view, which is not worth a call.
+                // A view is not worth a call, nor is what reads anything but a source, which is a view too.
+                .filter(change -> !Classifier.onlyRereads(change) && change.action() == TableChange.Action.ALTER)
                 .filter(change -> change.readsFrom().stream().allMatch(origin -> origin.startsWith("source ")))
                 .map(TableChange::name)
                 .toList();

@@ -42,6 +42,11 @@ public final class Classifier {
             boolean refreshed) {}
 
     private static final String SAME_MEANING = "it means the same in other words";
+    private static final String OTHER_ROWS =
+            "its rows are computed on read, from state that needs no work on its account";
+    private static final String OTHER_COLUMNS =
+            "it has the same rows, and its columns are computed on read from stored values";
+    private static final String OTHER_NAMES = "only the names or types of its columns differ";
 
     private final Change change;
 
@@ -59,6 +64,11 @@ public final class Classifier {
     /** Whether the view was proved to keep its rows and columns. Its normal form may differ even so, as after a split. */
     public static boolean provedTheSame(TableChange line) {
         return line.reason().equals(SAME_MEANING);
+    }
+
+    /** Whether the line is that of a live view which needs no work. */
+    public static boolean onlyRereads(TableChange line) {
+        return List.of(SAME_MEANING, OTHER_ROWS, OTHER_COLUMNS, OTHER_NAMES).contains(line.reason());
     }
 
     private boolean meansTheSame() {
@@ -100,12 +110,12 @@ public final class Classifier {
             return SAME_MEANING;
         }
         if (!same(ViewDigest::rows)) {
-            return "its rows are computed on read, from state that needs no work on its account";
+            return OTHER_ROWS;
         }
         if (!same(ViewDigest::columns)) {
-            return "it has the same rows, and its columns are computed on read from stored values";
+            return OTHER_COLUMNS;
         }
-        return "only the names or types of its columns differ";
+        return OTHER_NAMES;
     }
 
     private String reason(Method method) {
