@@ -48,8 +48,8 @@ import java.util.stream.Stream;
 
 /** One run through the planner's stages. */
 final class Planning {
-    /** Neighbours have neighbours. After so many rounds of finding them, all views are laid out. */
-    private static final int MOST_ROUNDS = 4;
+    /** Neighbours have neighbours. After so many rounds of finding them all views are laid out, once the rounds have had as many. */
+    private static final int LEAST_ROUNDS = 4;
 
     /**
      * How a table or view is read.
@@ -222,13 +222,15 @@ final class Planning {
                 isLaidOut(reached));
         PlanningLimit.release();
         int round = 1;
+        int laidOut = 0;
         while (true) {
             Map<String, Reading> readings = design(blueprint, state, reach, reached);
             Optional<Blueprint> next = blueprint.nextAttempt();
             var neighbours = new Neighbours(state, blueprint.designs(), reach.changed());
             if (!reached.containsAll(neighbours.views())) {
+                laidOut += reached.size();
                 reached = new HashSet<>(reached);
-                reached.addAll(round++ < MOST_ROUNDS ? neighbours.views() : reach.all());
+                reached.addAll(round++ < LEAST_ROUNDS || laidOut < views.size() ? neighbours.views() : reach.all());
                 blueprint = next.orElse(blueprint).reaching(isLaidOut(reached));
             } else if (next.isPresent()) {
                 blueprint = next.get();

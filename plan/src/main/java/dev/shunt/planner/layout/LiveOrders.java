@@ -191,6 +191,10 @@ final class LiveOrders {
     private double similarity(Sources left, Sources right) {
         double best = 0;
         for (LiveSide.Join join : live.joins()) {
+            if (right.mostSimilarity(join.right().sources()) < LEAST_SIMILARITY
+                    || left.mostSimilarity(join.left().sources()) < LEAST_SIMILARITY) {
+                continue;
+            }
             double ofRight = right.similarity(join.right().sources());
             double ofLeft =
                     ofRight < LEAST_SIMILARITY ? 0 : left.similarity(join.left().sources());

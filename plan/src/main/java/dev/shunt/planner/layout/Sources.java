@@ -51,6 +51,12 @@ public record Sources(Map<Source, Double> counts) {
         return all == 0 ? 1 : common / all;
     }
 
+    /** What {@link #similarity} is at most, by their sizes alone. */
+    double mostSimilarity(Sources other) {
+        int larger = Math.max(counts.size(), other.counts.size());
+        return larger == 0 ? 1 : (double) Math.min(counts.size(), other.counts.size()) / larger;
+    }
+
     private static Sources merged(List<Sources> parts, BinaryOperator<Double> both) {
         if (parts.size() == 1) {
             return parts.getFirst();
