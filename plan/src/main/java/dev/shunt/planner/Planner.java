@@ -108,6 +108,8 @@ public final class Planner {
 
     /** Does ahead of time what the next plan from this version would begin with. It changes no plan. */
     public void prepareFor(GraphVersion live) {
+        // So that there need not be room for two.
+        prepared.set(null);
         var graph = new ClockedGraph(read(live.sources()), live.sources(), live.catalog(), Instant.now());
         Set<Identity> stored = Planning.storedIn(live);
         normalizer.normalize(
