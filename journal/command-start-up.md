@@ -53,3 +53,32 @@ the libraries, take only plain input, and leave all else to them. Tests hold eac
 the swap, to read the reply. What is left is the driver, the proxies behind annotations, and the quick compiler.
 
 Since then the driver's locale data, those proxies and the shapes of the reply are loaded on other threads, while the command connects and waits. By a profile they were 30 to 45 ms of about 200. We did not time that alone on a quiet machine.
+
+## A fourth look
+On 32 quiet cores beside five idle nodes, an `apply` of 259 files with nothing to do. Milliseconds since the JVM began, by its log of initialised classes, in three alternating runs:
+
+| | Before | After |
+|---|--:|--:|
+| `main` begins | 62, 55, 67 | 68, 63, 57 |
+| The arguments are read | 110, 98, 106 | 78, 77, 66 |
+| The driver has loaded | 95, 89, 99 | 102, 101, 91 |
+| The files are read | 148, 128, 140 | 113, 124, 98 |
+| The login is done, and the first request begins | 153, 132, 146 | 126, 133, 125 |
+| **Through the launcher, to the exit; means of eight** | **201, 202, 199** | **166, 195, 174** |
+
+The second run after lost time to its host. These were timed only together:
+
+- **No annotation is read.** The first one makes the JVM generate a proxy class, and setting a field by reflection generates more. No cache holds either.
+  Each group of flags now takes its commoner ones in a `switch` (`PlainOptions`). That names them twice, and `PlainArgumentsTest` holds the two to one result.
+- **More is loaded side by side.** `BigDecimal` squares large numbers when it is initialised, which was 8% of the command's processor time, and came before the JSON's shapes on one thread.
+- **No locale data:** the driver's calendar had the JDK parse the tags of all its locales, 8% too. **No relocation** of the cache, 18 ms on a busy machine.
+
+After the swap, an edit of a view that needed no work was taken for one of a source's table, as it reads from nothing. So the command asked for the whole status: about 50 ms on a busy machine. It no longer does.
+
+| Tried | Result |
+|---|---|
+| Several `find`s side by side, for the launcher's look at a checkout's sources | 24 and 38 ms against 25. A release does not look |
+| Replaying the cache's profiles; huge pages and a larger young heap; no inlining; later compiling; no compiler | None was quicker beyond the noise |
+
+**What stands in the way:** 60 ms are the JVM, and 65 the driver, from its first class to its first request. Half of that is `java.util.logging`, which opens every jar to look for a service.
+Only a client of our own for the protocol would spare it, and that would need TLS and SCRAM too.

@@ -59,3 +59,10 @@ and equal values. Those tests now rehearse every plan that they make.
 On a shared machine at a load of 50 to 70, and warm: 40 to 200 ms for Larkspur's changes, and up to 0.3 s for those of `parcels`.
 Three of Larkspur's took 0.4 to 0.6 s while a new accumulator made all 180 views below its groups count as altered. Cold, a first build is cut short at 2 s. It runs while the estimate's samples are gathered. Building the live version by bulk fills took
 a quarter of the time, so it is now started empty and written to.
+
+### The search, which ends last
+On 32 quiet cores, `larkspur`'s changes wait 1.0 to 1.3 s in all for their rehearsals. Change 07 is 0.6 s of that, and change 10 0.15: small builds whose views stay empty, so that rows are searched for.
+The runs on the rows that were found, and on their copies, now go side by side. **That does not show:** 1.04, 1.08 and 1.28 s before, and 1.10, 1.14 and 0.97 after. Most of change 07 is the search itself.
+
+Keeping a view's rows when a draw left its inputs as they were spared 330 of 2,228 evaluations, and was not kept. Two fifths of the search is planning and compiling the same small queries again, which the
+operators of ad hoc queries cannot keep. Trying several draws at once would find other rows, and so change what is checked.

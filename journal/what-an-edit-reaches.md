@@ -48,7 +48,7 @@ Three things replace it:
 - **Groups and rankings that are live, and kept for a view that is not reached, stand.** They are read, and their inputs are not laid out.
 - **Such stores are claimed for their views.** That is what the first rule lacked, when a new view forked a neighbour's groups.
 - **`Neighbours` reaches a view only if it has a stake:** it keeps or reads a store that a new design may replace, or that a changed view gives up, or its groups lack an accumulator.
-  The layout is then made again with those views, and keeps its caches. After three such rounds all views are laid out.
+  The layout is then made again with those views, and keeps its caches. After three such rounds all views were laid out.
 
 Milliseconds of one thread for planning, in one cold process each, side by side on a busy machine:
 
@@ -63,6 +63,42 @@ For every change of seven examples, the classes and the numbers of stores, forks
 stayed that laying out everything had freed. The one that we read belonged to views that the edit had nothing to do with.
 
 **Wrong guess:** that each round could finish its own attempts. Edits near the root, which change most views, then took a fifth longer than before. A round now counts as the next attempt.
+
+### Four rounds were too few for a large graph
+Among `HardGraph`'s 1,000 views, an edit of one leaf reached 1, 9, 28 and 68 views, and then all. One round more would have ended at 87. So planning was as slow as from nothing, though
+the edit was small: the one case that we found of a cost that jumps with the graph's size. The rounds now go on until together they have laid out as many views as the graph has, which at most doubles the work.
+
+| Processor seconds, on a busy machine | Before | After | New stores, before and after |
+|---|--:|--:|--:|
+| A leaf | 10.2 | 4.2 | 3, 2 |
+| Another edit of it | 8.2 | 3.1 | 4, 3 |
+| A view with two below it | 9.1 | 4.7 | 13, 12 |
+
+Four other edits ended within four rounds, and kept their plans. Planning from nothing is linear: 8, 12 and 23 s for 250, 500 and 1,000 views, compiling included.
+
+**What stands in the way:** a neighbour that is laid out without *its* neighbours asks for indexes that are not live, which makes more neighbours. So a leaf still reaches a tenth of the graph.
+Each round lays all of them out again, at 0.7 to 1.4 s. An edit that changes 159 of 500 views takes 10 s. Over eight edits there, half is the layout and two fifths placing, and no method of ours has over 3%.
+
+## Lowering only what changes
+Any edit that built something lowered every store twice, for the transition and for the next version, and then compared the results with the live stores, in the validator, the footprint and the log's entry.
+`Lowering` now takes an earlier one, which is made of the live version between changes. A store is taken from that if it has the very same edges, shares its sources with the same others, and reads
+stores whose columns lie as they did. It is then the live object itself, so the comparisons end at once. This remembers a pure function, and assumes nothing of how the live store was made.
+
+`--allow-rebuild` makes three plans, of which two laid out all views, as any precaution did. They now reach what the edit does, and share one live state, as does the second plan of an admission.
+Circuits keep what each part reads when they are copied.
+
+| `larkspur`, seconds of planning | Before | After |
+|---|--:|--:|
+| Five nodes on 32 quiet cores, 3M rows, 60,000 changes a second, alternating: all 14 changes | 2.58, 2.64, 2.71 | 1.84, 1.86, 1.44 |
+| Of that, the rebuild | 0.76, 0.87, 0.78 | 0.16, 0.23, 0.17 |
+| Four copies of the graph, 1,012 views, in one process on a busy machine: the other 13 | 4.9 | 3.3 |
+| The rebuild there | 2.8 | 0.7 |
+
+The time to live was 13.0, 12.7 and 12.7 s before, and 12.6, 13.3 and 10.4 after, with a [quicker command](command-start-up.md) too. The host kept the processors waiting for 20, 24 and 95 s before, and 30, 111 and 5 after,
+and the second run before did not hold its rate. So the sums show little.
+
+For all changes of five examples the plans were the same, but for one label in the rebuild's. The live lowering stays in memory between changes: among 1,012 views the planner kept 27.1 MB against 26.8.
+What is left is still linear, at about 0.2 s for 1,000 views: walking the circuit, routing and lowering the views' own flows, and the validator. No step is over a tenth.
 
 ## Logging differences
 A plan's entry had the whole graph twice, and each node decoded it on the thread that applies writes. It now leaves out what the live version has.
