@@ -6,14 +6,18 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import dev.shunt.database.CommitPoint;
 import dev.shunt.database.Freeze;
+import dev.shunt.database.SetAside;
 import dev.shunt.database.Write;
+import dev.shunt.dataflow.StoreId;
 import dev.shunt.pgwire.ServerRig;
 import dev.shunt.testing.Postgres;
 import java.io.StringReader;
 import java.sql.Connection;
 import java.sql.SQLException;
+import java.sql.Statement;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -114,13 +118,15 @@ class LostUpdatesTest {
         assertThat(Postgres.query(second, "SELECT qty FROM item WHERE id = 7")).containsExactly(List.of("5"));
     }
 
-    @ParameterizedTest
-    @ValueSource(
-            strings = {
+    static List<String> copies() {
+        return List.of(
                 "INSERT INTO pair SELECT id, 'older', 'b' FROM item_view",
                 "BEGIN ISOLATION LEVEL REPEATABLE READ; INSERT INTO pair SELECT id, 'older', 'b' FROM item_view; COMMIT",
-                "INSERT INTO pair SELECT n, 'older', 'b' FROM item_view, generate_series(1, 2000) n"
-            })
+                "INSERT INTO pair SELECT n, 'older', 'b' FROM item_view, generate_series(1, 2000) n");
+    }
+
+    @ParameterizedTest
+    @MethodSource("copies")
     void rowsFromAStoppedViewOverwriteNoneThatWasWrittenSinceItStopped(String copy) throws SQLException {
         FakeDatabase database = rig.database();
         var stopped = new Freeze(new CommitPoint(database.publishedCommits()), List.of("item_view"), Map.of(), 0);
@@ -132,6 +138,36 @@ class LostUpdatesTest {
                 .hasFieldOrPropertyWithValue("SQLState", "55000");
         execute(first, "ROLLBACK");
         database.catchUp();
+        execute(first, "INSERT INTO pair SELECT id, 'other', 'c' FROM item_view");
+        assertThat(Postgres.query(first, "SELECT note FROM pair ORDER BY b"))
+                .containsExactly(List.of("newer"), List.of("other"));
+    }
+
+    /** Such a view is soon fresh again, so the write waits for that. */
+    @ParameterizedTest
+    @MethodSource("copies")
+    void norDoRowsFromOneThatAHeavyWriteHasStopped(String copy) throws Exception {
+        FakeDatabase database = rig.database();
+        var stopped = new Freeze(new CommitPoint(database.publishedCommits()), List.of("item_view"), Map.of(), 0);
+        execute(second, "INSERT INTO pair VALUES (1, 'newer', 'b')");
+        List<StoreId> stores =
+                List.of(database.recentCatalog().tables().get("item").store().id());
+        database.setAside(new SetAside(
+                stores,
+                SetAside.Cause.HEAVY_WRITE,
+                "of a heavy write",
+                0,
+                Optional.of(stopped),
+                Optional.of(new SetAside.Round(1, stores, Optional.empty()))));
+
+        try (Statement statement = first.createStatement()) {
+            statement.setQueryTimeout(1);
+            assertThatThrownBy(() -> statement.execute(copy))
+                    .hasFieldOrPropertyWithValue("SQLState", copy.contains("REPEATABLE") ? "40001" : "57014");
+        }
+        execute(first, "ROLLBACK");
+        database.catchUp();
+
         execute(first, "INSERT INTO pair SELECT id, 'other', 'c' FROM item_view");
         assertThat(Postgres.query(first, "SELECT note FROM pair ORDER BY b"))
                 .containsExactly(List.of("newer"), List.of("other"));
