@@ -22,15 +22,34 @@ A store that missed some writes is owed the difference of its inputs. No design 
   and those that wait will read the images. So the round ends at that point whatever follows, takes no more writes, and costs no further abort. `EndRound` then moves the views there, and the next round begins.
 - If a source of such stores falls behind, their round ends at that point too, and their next waits until the source is fresh.
 
-A group gives up its rows, keeps its images and is built again as before if its catch-up fails, a disk runs short, a migration changes its stores or the shape of their sources, or no point can be frozen:
-in the middle of a large load, or beside a rebuild.
+A group gives up its rows, keeps its images and is built again as before if its catch-up fails, a disk runs short, a migration changes its stores or the shape of their sources, or a large load or a rebuild
+[reaches it](bugs/no-point-to-freeze.md).
 
 ## A wrong guess: the difference is not always the smaller
 The first form let a round run for as long as it took, unless its rebuild would have been refused. In the promise check's `heavy`, a `DELETE` empties a large self-join. Retracting its pairs took 48 s on crowded cores,
-where a rebuild has next to nothing to do. No sample of the two states was at hand to choose by. So a round that has run for 2 s has `shunt rebuild` of its views estimated, and is given up once it has taken twice that (`LongRounds`).
+where a rebuild has next to nothing to do. No sample of the two states was at hand to choose by. So a round that had run for 2 s had `shunt rebuild` of its views estimated, and was given up once it had taken twice that.
 At once that time it lost the other way: for the `INSERT` that fills the join it gave up after 20 s and built for 24, where an earlier run had caught up in 27. Under a series of heavy writes it is never given up for its time, as no rebuild would outlast those.
 
 The same run showed a new coordinator start the round before it had replayed the heavy write, which cost two more aborts. It now lets the log's end pass first.
+
+## The choice, by samples
+That rule [threw away both catch-ups](bugs/catch-up-thrown-away.md) on forty machines. Now, a second into a round, the plan that would replace it is estimated twice (`RoundCosts`): from samples of the sources' images, and of the sources as they are.
+Catching up takes at least the difference of the two, and at most about their sum. The round runs meanwhile.
+
+| The samples show | Then |
+|---|---|
+| What the stores gain does not fit a disk | It is given up, and the rebuild's refusal fails the views |
+| A second copy would not fit | It goes on, however long it takes |
+| A build now takes under a third of what it did | It is given up at once |
+| Otherwise | It goes on. Only at twice the sum, when the samples must have missed something, is it given up |
+
+We first meant to estimate the share of the rows that differ, as for a fork. Samples of two states have other rows, so that needs a new kind of sample, and the gain is small.
+These are the repricings of `parcels` with 5M rows, on a warm node with three shared cores, whose limit was lowered so that they fell behind. The rebuild was forced at once, and its planning counts.
+
+| Until all is fresh: s (processor s) | Catching up | Built again |
+|---|--:|--:|
+| A tariff, 28% of the parcels | 3.5 (8.6), 3.3 (6.9) | 4.3 (9.7), 3.6 (6.7), 3.2 (5.4) |
+| A depot, the margin of 32% | 1.2 (2.0), 1.0 (1.9) | 2.3 (3.3) |
 
 ## Figures
 One node of 1.5 GB on three crowded cores, 1.8M sales, and three updates of a shop with 600,000. The first is cold.

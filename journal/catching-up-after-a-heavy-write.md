@@ -84,7 +84,7 @@ That would buy only the catch-ups of 11 to 15 s, for a view that the next heavy 
 That needs all its stages to catch up to one point, and images of the live stores there. It was not built.
 
 ## Left
-- If every catch-up takes over 11 s, and the heavy writes are all of the ingest or look like the rest, the migration keeps its work but cannot swap until there is a lull (`OutpacedTest.itEndsThenToo`).
+- If every catch-up takes over 11 s, and the heavy writes are all of the ingest or look like the rest, the migration swaps only because [their writers wait for over 10 s](bugs/outpaced-for-ever.md).
   Such a view could not be kept fresh either.
 - A migration still begins again if the write also overwhelms a live store that it builds on, or a fork that has no backfill, or if a catch-up needs more memory than a node has. It can then pass its window.
 - A long catch-up can pass a window too.

@@ -20,7 +20,7 @@ Each row that differs after the transaction must be written once. At worst that 
 | **Parts for the tables. The stores below fall behind once a part has shown that it pays** | Chosen. Reads use the [twins](bugs/writes-behind-a-load.md) anyway, and the rounds of [stores that are behind](behind.md) needed one change in the engine |
 
 ## The design
-1. After each part `LoadForecast` says whether the rest would take 3 s or more, and writes at least 16 rows below for each of its own. Then `BeginLoadRound` is logged.
+1. After each part `LoadForecast` says whether the rest would take 3 s or more, and either writes at least 16 rows below for each of its own or [costs the same at any size](bugs/parts-shrank-in-vain.md). Then `BeginLoadRound` is logged.
 2. The stores below the load's tables get `MissedChanges`, with no images: a store is the sum of its inputs after any epoch, so each shard keeps the sources as they are when it first sees the round.
    Parts now reach only the tables, and grow to their largest size. What they cost is not learnt for the next load.
 3. The ledger keeps back the load's last row. Its locks and overwrites therefore stay as in any other moment of a load.
@@ -71,6 +71,6 @@ After that fix, on three cores, its answers were right and it had no round. But 
 
 ## What stands in the way
 - **A view that a migration uses still takes every part,** and so does the migration's own state. Both would need the round to reach into hidden stores, whose inputs have fills.
-- **Only rows written count.** Appending 500,000 events below sessions writes few, but each part reads the same partitions of the window again. It takes 92 to 120 s of processor time in parts, and took 33 and 49 in a round,
+- **Rows that are only read hardly count.** Appending 500,000 events below sessions writes few, but each part reads the same partitions of the window again. It takes 92 to 120 s of processor time in parts, and took 33 and 49 in a round,
   while the threshold was two. Epochs do not report the stored rows that they read.
 - A difference that is most of a view costs twice its rebuild, as the old rows are read and retracted too.

@@ -20,7 +20,7 @@ The coordinator gives an epoch 3 s, plus twice what the write window has priced 
 Aborting such an epoch is pure loss, as its rows have to be computed anyway.
 
 Only *fan-out* counts in full: the time of stores that take far more steps than the written rows explain. Other work may take 7/3 as long, since it is slow mostly in cold code.
-A replay has no allowance, unless it repeats a try that had one. Nor have the parts of a large load, which are cut by their cost.
+A replay has no allowance, unless it repeats a try that had one. An epoch with a part of a large load has 7 s.
 
 After an epoch has passed this or any other limit:
 
