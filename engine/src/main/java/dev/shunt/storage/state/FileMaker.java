@@ -14,6 +14,15 @@ import java.util.function.Supplier;
 
 /** Names, pins and hands on the files that a shard's leader writes. Safe from any thread. */
 public final class FileMaker {
+    private static final String OF_A_BACKFILL = "-built.runs";
+
+    enum Use {
+        STATE,
+        BACKFILL,
+        /** No checkpoint will name it. */
+        TEMPORARY
+    }
+
     private final ReplicaFiles replica;
     private final String prefix;
     private final Supplier<RunFormat> format;
@@ -41,13 +50,17 @@ public final class FileMaker {
 
     /** The file stays for as long as the pin, which is the caller's to close even if this fails. */
     NewFile create(Consumer<Pin> keeper, NewFile.WriteCheck check) {
-        return create(keeper, false, check);
+        return create(keeper, Use.STATE, check);
     }
 
-    NewFile create(Consumer<Pin> keeper, boolean temporary, NewFile.WriteCheck check) {
-        String name = prefix + "-" + count.incrementAndGet() + ".runs";
+    NewFile create(Consumer<Pin> keeper, Use use, NewFile.WriteCheck check) {
+        String name = prefix + "-" + count.incrementAndGet() + (use == Use.BACKFILL ? OF_A_BACKFILL : ".runs");
         keeper.accept(replica.pin(name));
-        return new NewFile(replica.checked(), name, temporary, check);
+        return new NewFile(replica.checked(), name, use == Use.TEMPORARY, check);
+    }
+
+    static boolean isOfABackfill(RunFile file) {
+        return file.name().endsWith(OF_A_BACKFILL);
     }
 
     RunFileWriter writerOf(NewFile file) {

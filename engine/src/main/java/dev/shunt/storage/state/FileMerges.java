@@ -143,15 +143,22 @@ final class FileMerges {
             each.remove();
             SpaceContents contents = spaces.getOrDefault(space, SpaceContents.NONE);
             Set<Run> spared = lane == small ? findAwaited(space, contents) : Set.of();
-            for (Merge merge : due(space, contents, run -> fits(lane, run) && !spared.contains(run))) {
-                room -= take(lane, merge, chosen);
+            Predicate<Run> mayBeMerged = run ->
+                    run.bytes() <= lane.mostRunBytes && (lane == large || isUrgent(run)) && !spared.contains(run);
+            for (Merge merge : due(space, contents, mayBeMerged)) {
+                if (merge.runs().stream().allMatch(this::isUrgent) == (lane == small)) {
+                    room -= take(merge, chosen);
+                }
             }
         }
         var spared = new HashSet<>(busy);
         awaited.values().forEach(spared::addAll);
         for (FileRun run : usage.toMove(resources.smallBytes(), spared)) {
-            if (room > 0 && fits(lane, run) && !spared.contains(run)) {
-                room -= take(lane, Merge.move(run), chosen);
+            if (room > 0
+                    && run.bytes() <= lane.mostRunBytes
+                    && isSmall(run) == (lane == small)
+                    && !spared.contains(run)) {
+                room -= take(Merge.move(run), chosen);
             }
         }
         return chosen;
@@ -170,20 +177,23 @@ final class FileMerges {
     }
 
     /**
-     * Notes the runs that a large merge is due to take. A backfill leaves small ones among them, and merging or moving those meanwhile
-     * would write and send their rows a third time. The small runs at its end are not among them, as checkpoints keep adding to those.
+     * Notes the runs that a large merge is due to take. Merging or moving the small ones meanwhile would write and send their rows once
+     * more. The urgent runs at its end are not among them, as checkpoints keep adding to those.
      */
     private Set<Run> findAwaited(Space space, SpaceContents contents) {
         var runs = new HashSet<Run>();
-        for (Merge merge : due(space, contents, run -> fits(large, run))) {
-            merge.runs().reversed().stream().dropWhile(this::isSmall).forEach(runs::add);
+        for (Merge merge : due(space, contents, run -> run.bytes() <= large.mostRunBytes)) {
+            merge.runs().reversed().stream().dropWhile(this::isUrgent).forEach(runs::add);
         }
         awaited.compute(space, (_, _) -> runs.isEmpty() ? null : runs);
         return runs;
     }
 
-    private boolean fits(Lane lane, Run run) {
-        return run.bytes() <= lane.mostRunBytes && (lane == large || isSmall(run));
+    /** A backfill's runs may each be small, but are many. They go to the large lane, which gives way to epochs and to other backfills. */
+    private boolean isUrgent(Run run) {
+        return isSmall(run)
+                && !(run instanceof FileRun filed
+                        && FileMaker.isOfABackfill(filed.saved().file()));
     }
 
     private boolean isSmall(Run run) {
@@ -196,9 +206,8 @@ final class FileMerges {
     }
 
     /** Returns how many bytes that adds to the job. */
-    private long take(Lane lane, Merge merge, List<Merge> chosen) {
-        boolean isSmall = merge.runs().stream().allMatch(this::isSmall);
-        if (isSmall != (lane == small) || merge.runs().stream().anyMatch(busy::contains)) {
+    private long take(Merge merge, List<Merge> chosen) {
+        if (merge.runs().stream().anyMatch(busy::contains)) {
             return 0;
         }
         busy.addAll(merge.runs());

@@ -134,22 +134,24 @@ public class LeaderState implements ShardState {
 
     @Override
     public RunStore runs() {
-        return openRuns(resources::checkRoomForTheLog, _ -> {}, true);
+        return openRuns(resources::checkRoomForTheLog, _ -> {}, FileMaker.Use.STATE);
     }
 
     @Override
     public RunStore backfillRuns() {
-        return openRuns(resources.checkOfRoomForWriters(), resources.backfillBytes()::addAndGet, true);
+        return openRuns(
+                resources.checkOfRoomForWriters(), resources.backfillBytes()::addAndGet, FileMaker.Use.BACKFILL);
     }
 
     @Override
     public RunStore temporaryRuns() {
-        return openRuns(resources.checkOfRoomForWriters(), resources.backfillBytes()::addAndGet, false);
+        return openRuns(
+                resources.checkOfRoomForWriters(), resources.backfillBytes()::addAndGet, FileMaker.Use.TEMPORARY);
     }
 
-    private synchronized RunStore openRuns(CheckedFiles.Action checkRoom, LongConsumer onGrowth, boolean sendsAhead) {
+    private synchronized RunStore openRuns(CheckedFiles.Action checkRoom, LongConsumer onGrowth, FileMaker.Use use) {
         checkOpen();
-        var runs = new SpillingRuns(files, checkRoom, onGrowth, sendsAhead, openRuns::remove);
+        var runs = new SpillingRuns(files, checkRoom, onGrowth, use, openRuns::remove);
         openRuns.add(runs);
         return runs;
     }

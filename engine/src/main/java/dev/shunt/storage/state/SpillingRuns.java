@@ -25,7 +25,7 @@ final class SpillingRuns implements RunStore {
     private final FileMaker files;
     private final CheckedFiles.Action checkRoom;
     private final LongConsumer onGrowth;
-    private final boolean sendsAhead;
+    private final FileMaker.Use use;
     private final Consumer<SpillingRuns> onClose;
     private final Pins pins = new Pins();
     private final Set<NewFile> unfinished = ConcurrentHashMap.newKeySet();
@@ -37,12 +37,12 @@ final class SpillingRuns implements RunStore {
             FileMaker files,
             CheckedFiles.Action checkRoom,
             LongConsumer onGrowth,
-            boolean sendsAhead,
+            FileMaker.Use use,
             Consumer<SpillingRuns> onClose) {
         this.files = files;
         this.checkRoom = checkRoom;
         this.onGrowth = onGrowth;
-        this.sendsAhead = sendsAhead;
+        this.use = use;
         this.onClose = onClose;
     }
 
@@ -102,7 +102,7 @@ final class SpillingRuns implements RunStore {
     }
 
     private NewFile createFile() {
-        NewFile file = files.create(pins, !sendsAhead, _ -> checkRoom.run());
+        NewFile file = files.create(pins, use, _ -> checkRoom.run());
         unfinished.add(file);
         if (closed) {
             file.close();
@@ -118,7 +118,7 @@ final class SpillingRuns implements RunStore {
     }
 
     private synchronized void finished(RunFile file) {
-        if (sendsAhead && !closed) {
+        if (use != FileMaker.Use.TEMPORARY && !closed) {
             var _ = files.sendAhead(file);
         }
     }

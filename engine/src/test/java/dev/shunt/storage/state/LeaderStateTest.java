@@ -93,7 +93,7 @@ class LeaderStateTest {
     }
 
     @Test
-    void theSmallRunsOfABackfillWaitForTheMergeOfItsLargeOnes() {
+    void theSmallRunsOfABackfillAreNeitherMovedNorMergedBeforeTheLargeLaneTakesThem() {
         MemoryState own = withLargeMergesQueued();
         List<Space> stores = IntStream.range(0, 12)
                 .mapToObj(store -> Space.of(new StoreId(store)))
@@ -158,13 +158,13 @@ class LeaderStateTest {
                 .copy(new StateResources(SMALL_SIZES, Runnable::run, largeMerges::add, () -> Long.MAX_VALUE));
     }
 
-    /** Twelve runs, each in a file of its own. Every sixth is too large for a small merge. */
+    /** Twelve runs, each in a file of its own. Only the sixth is too large for a small merge. */
     private Map<String, Trace> backfilled(MemoryState own) {
         RunStore files = own.backfillRuns();
         Trace trace = EMPTY;
         for (int run = 0; run < 12; run++) {
             RunStore.Output output = files.create(EMPTY.shape(), WorkContext.ofNode(Long.MAX_VALUE, SMALL_SIZES));
-            output.add(rows(1000 * run, 1000 * run + (run % 6 == 5 ? 900 : 300), 1));
+            output.add(rows(1000 * run, 1000 * run + (run == 5 ? 900 : 300), 1));
             trace = trace.attach(output.finish());
         }
         return Map.of("rows", trace);
