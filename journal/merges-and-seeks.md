@@ -57,3 +57,4 @@ Two changes are to the policy, and were reasoned:
 - A seek in 16 runs costs 55 ns for each, and over half of that is the one miss in its filter. Only fewer runs help.
 - The profiles are flat. With wide texts, writing runs is 15% of a backfill and reading them 20%, and no function in either takes much over 2%.
 - To write a row once, a backfill's sorts must make fewer and larger runs, or be cut by ranges of the key so that their runs do not overlap. Neither was built.
+- [The bytes of a backfill](bytes-of-a-backfill.md) counts them later, and holds merges back for longer.
