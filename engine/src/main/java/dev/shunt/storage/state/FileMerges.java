@@ -16,6 +16,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
 
@@ -52,7 +53,7 @@ final class FileMerges {
         int cautiousSeals;
 
         /** For how many seals its job has been done, and not been collected. */
-        volatile int sealsHeld;
+        final AtomicInteger sealsHeld = new AtomicInteger();
 
         Lane(Executor executor) {
             this.executor = executor;
@@ -77,7 +78,7 @@ final class FileMerges {
     /** Safe from any thread. */
     boolean hasResults() {
         return lanes.stream()
-                .filter(lane -> lane.sealsHeld == 0)
+                .filter(lane -> lane.sealsHeld.get() == 0)
                 .map(lane -> lane.job)
                 .anyMatch(job -> job != null && job.isDone());
     }
@@ -85,12 +86,12 @@ final class FileMerges {
     void collect(Set<Space> spaces, Consumer<Replacements> taker) {
         for (Lane lane : lanes) {
             boolean isDone = lane.job != null && lane.job.isDone();
-            if (isDone && lane == large && lane.sealsHeld < MOST_SEALS_HELD && wouldBeLost(lane.job)) {
-                lane.sealsHeld++;
+            if (isDone && lane == large && lane.sealsHeld.get() < MOST_SEALS_HELD && wouldBeLost(lane.job)) {
+                lane.sealsHeld.incrementAndGet();
             } else if (isDone) {
                 try (MergeJob job = lane.job) {
                     lane.job = null;
-                    lane.sealsHeld = 0;
+                    lane.sealsHeld.set(0);
                     job.inputs().forEach(busy::remove);
                     job.replacements().ifPresentOrElse(taker, () -> {
                         lane.mostRunBytes =
