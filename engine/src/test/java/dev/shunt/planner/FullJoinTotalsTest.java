@@ -29,6 +29,9 @@ class FullJoinTotalsTest {
     private static final String SIDES = """
             CREATE MATERIALIZED VIEW sold AS
               SELECT i.id, i.b AS price, o.a % 3 AS kind FROM items i JOIN orders o ON o.id = i.a WHERE o.b > 9 AND i.b > 9;
+            CREATE MATERIALIZED VIEW resold AS
+              SELECT i.id, again.b AS price, again.a % 3 AS kind
+              FROM items i JOIN orders o ON o.id = i.a JOIN orders again ON again.id = o.a;
             CREATE MATERIALIZED VIEW billed AS SELECT a AS id, sum(b) AS amount FROM bills GROUP BY a;
             CREATE MATERIALIZED VIEW large AS SELECT id, b AS amount FROM bills WHERE a > 20;
             """;
@@ -39,6 +42,7 @@ class FullJoinTotalsTest {
     @CsvSource(delimiter = ';', quoteCharacter = '"', textBlock = """
             true;  count(*) AS n, sum(amount) AS total FROM sold s FULL JOIN billed b ON b.id = s.id
             true;  kind, count(*) AS n, sum(coalesce(price, 0) - amount) AS total FROM sold s FULL JOIN billed b USING (id) GROUP BY kind
+            true;  kind, count(*) AS n, sum(amount) AS total FROM resold s FULL JOIN billed b USING (id) GROUP BY kind
             true;  kind, count(amount) AS n FROM large b FULL JOIN sold s ON b.id = s.id GROUP BY kind
             true;  CASE WHEN s.id IS NULL THEN 'x' WHEN b.id IS NULL THEN 'y' END AS k, avg(amount) AS mean FROM sold s FULL JOIN billed b ON b.id = s.id GROUP BY 1
             false; amount % 4 AS k, count(*) AS n FROM sold s FULL JOIN billed b ON b.id = s.id GROUP BY 1

@@ -8,13 +8,13 @@ import dev.shunt.expression.Expressions;
 import dev.shunt.expression.Function;
 import dev.shunt.value.Lists;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.function.UnaryOperator;
-import java.util.stream.Collectors;
 
 /**
  * Fills the totals of a full join of key to key without a second pass through the kept side's lookups. The other side's rows that have no
@@ -144,20 +144,29 @@ public final class UnmatchedTotals {
                 sides[later] = tree.add(input.lookups().get(later - 1).map(id -> id, move));
             }
         }
-        return Expressions.conjuncts(condition).contains(Port.presence(side))
+        return demandsOf(condition).contains(Port.presence(side))
                         && Port.within(condition).stream().allMatch(port -> old.leadsTo(side, port.side()))
                 ? Optional.of(new Edge(tree.input(), move.apply(condition), List.of(), Expression.ONE))
                 : Optional.empty();
     }
 
     private static boolean passTheSameRows(Edge one, Edge other) {
-        return LookupTree.united(List.of(one, other)).stream()
-                        .map(edge -> Expressions.conjuncts(edge.filter()).stream()
-                                .filter(conjunct -> !conjunct.equals(Expression.TRUE))
-                                .collect(Collectors.toSet()))
-                        .distinct()
-                        .count()
-                == 1;
+        List<Edge> both = LookupTree.united(List.of(one, other));
+        return demandsOf(both.getFirst().filter())
+                .equals(demandsOf(both.getLast().filter()));
+    }
+
+    /** Its conjuncts, and the presence of each side without whose row one of them fails. */
+    private static Set<Expression> demandsOf(Expression filter) {
+        var demands = new HashSet<>(Expressions.conjuncts(filter));
+        for (Expression conjunct : Expressions.conjuncts(filter)) {
+            List<Integer> sides =
+                    Port.within(conjunct).stream().map(Port::side).distinct().toList();
+            if (sides.size() == 1 && sides.getFirst() != Port.LEFT && Port.isNullWithoutRow(conjunct)) {
+                demands.add(Port.presence(sides.getFirst()));
+            }
+        }
+        return demands;
     }
 
     private static boolean readsOnlyRoot(Expression expression) {
