@@ -53,6 +53,7 @@ final class FirstValues {
     /** The sum, but a key's rows may end with the first of positive weight. Null unless the values are plain longs. */
     static WeightedBatch trySum(BatchShape shape, int keyWidth, FoundRows found, BitSet columns) {
         var value = (RowOrder.Key) shape.order().parts().get(keyWidth);
+        found.decodeWithKeys(columns);
         if (!(found.column(value.column()) instanceof Vector.Longs longs) || longs.nulls() != null) {
             return null;
         }

@@ -74,8 +74,16 @@ final class FoundRows {
 
     /** As they were found. If they have to be added up, it has all totals too. */
     WeightedBatch decode(BitSet wanted) {
+        return decode(wanted, areOfOneRun() ? shape.width() : shape.width() - shape.totals());
+    }
+
+    /** The same without the other totals. */
+    WeightedBatch decodeOnly(BitSet wanted) {
+        return decode(wanted, shape.width());
+    }
+
+    private WeightedBatch decode(BitSet wanted, int firstNeeded) {
         int width = shape.width();
-        int firstNeeded = areOfOneRun() ? width : width - shape.totals();
         decodeMissing(column -> column >= firstNeeded || wanted.get(column));
         var columns = new Vector[width];
         for (int column = 0; column < width; column++) {
@@ -134,11 +142,11 @@ final class FoundRows {
         }
     }
 
-    /** Decodes, in one pass over the blocks, all that adding them up will need. */
+    /** Decodes these columns and the leading keys in one pass over the blocks. */
     void decodeWithKeys(BitSet wanted) {
         BitSet columns = shape.order().columns(shape.order().leadingKeys());
         columns.or(wanted);
-        var _ = decode(columns);
+        var _ = decodeOnly(columns);
     }
 
     Vector column(int column) {

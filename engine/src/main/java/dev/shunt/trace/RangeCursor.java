@@ -171,7 +171,6 @@ final class RangeCursor implements BatchCursor {
         if (found.areOfOneRun()) {
             return found.decode(columns);
         }
-        found.decodeWithKeys(columns);
         WeightedBatch quick = Splice.trySum(trace.shape(), found, columns, keepsTombstones);
         if (quick == null && widthOfFirsts >= 0) {
             quick = FirstValues.trySum(trace.shape(), widthOfFirsts, found, columns);

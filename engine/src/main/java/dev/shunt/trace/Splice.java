@@ -55,9 +55,11 @@ final class Splice {
      */
     static WeightedBatch trySum(BatchShape shape, FoundRows found, BitSet columns, boolean needsTombstones) {
         int[] main = found.rowsOfRunAt(found.size() / 2);
-        long[] keys = SHARE_OF_OTHERS * (found.size() - main[1] + main[0]) > found.size()
-                ? null
-                : leadingKeys(shape, found, main);
+        if (SHARE_OF_OTHERS * (found.size() - main[1] + main[0]) > found.size()) {
+            return null;
+        }
+        found.decodeWithKeys(columns);
+        long[] keys = leadingKeys(shape, found, main);
         if (keys == null) {
             return null;
         }
@@ -66,13 +68,15 @@ final class Splice {
         if (2 * splice.summedCount > found.size()) {
             return null;
         }
-        WeightedBatch all = found.decode(columns);
+        // A row that is summed needs all its totals, as it goes if they come to nothing.
+        WeightedBatch all = found.decodeOnly(columns);
         BatchShape.Combined sum =
                 found.select(splice.summed, splice.summedCount).sum(columns);
         for (int column = shape.width() - shape.totals(); column < shape.width(); column++) {
             // A total has outgrown its longs.
-            if (!(all.columns()[column] instanceof Vector.Longs
-                    && sum.rows().columns()[column] instanceof Vector.Longs)) {
+            if (columns.get(column)
+                    && !(all.columns()[column] instanceof Vector.Longs
+                            && sum.rows().columns()[column] instanceof Vector.Longs)) {
                 return null;
             }
         }
@@ -161,10 +165,9 @@ final class Splice {
         WeightedBatch result = moves.apply(all);
         overwrite(result.weights(), places, sums.weights());
         for (int column = shape.width() - shape.totals(); column < shape.width(); column++) {
-            overwrite(
-                    ((Vector.Longs) result.columns()[column]).values(),
-                    places,
-                    ((Vector.Longs) sums.columns()[column]).values());
+            if (result.columns()[column] instanceof Vector.Longs totals) {
+                overwrite(totals.values(), places, ((Vector.Longs) sums.columns()[column]).values());
+            }
         }
         return result;
     }

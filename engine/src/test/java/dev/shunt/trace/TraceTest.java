@@ -348,6 +348,26 @@ class TraceTest {
                 .isEqualTo(Batches.rows(trace.merge(trace.runs(), work)));
     }
 
+    @Test
+    void aScanDecodesOtherTotalsOnlyForTheRowsThatItAddsUp() {
+        var shape = new BatchShape(RowOrder.byKey(1), 3, 1, new Combine.AddTotals(2));
+        List<Weighted> old = LongStream.range(0, 30)
+                .mapToObj(id -> Weighted.of(1, id, 5L, id))
+                .toList();
+        Trace trace = BytesRun.packed(Trace.empty(shape).insert(Batches.of(old), work))
+                .insert(Batches.of(List.of(Weighted.of(1, 3L, -5L, -3L), Weighted.of(1, 4L, 0L, -4L))), work);
+        var wanted = new BitSet();
+        wanted.set(0);
+        wanted.set(2);
+
+        WeightedBatch rows = trace.scan(PositionRange.ALL, wanted, work).next();
+
+        assertThat(rows.columns()[1]).isNull();
+        assertThat(IntStream.range(0, rows.size()).mapToObj(rows.columns()[2]::get))
+                .hasSize(29)
+                .startsWith(0L, 1L, 2L, 0L, 5L);
+    }
+
     private static Keys ids(int from, int until) {
         return Keys.ofSorted(TABLE.order(), 1, numbered(from, until, 1));
     }

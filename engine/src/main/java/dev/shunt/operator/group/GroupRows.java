@@ -4,6 +4,7 @@ import dev.shunt.batch.BatchCursor;
 import dev.shunt.batch.KeyedCursor;
 import dev.shunt.batch.Keys;
 import dev.shunt.batch.PositionRange;
+import dev.shunt.batch.ValueBounds;
 import dev.shunt.batch.WeightedBatch;
 import dev.shunt.operator.StoreRows;
 import dev.shunt.operator.group.GroupParts.Part;
@@ -41,7 +42,9 @@ final class GroupRows implements StoreRows {
     @Override
     public BatchCursor read(List<PositionRange> ranges, BitSet wanted, WorkContext work) {
         var columns = new GroupColumns(parts, wanted, work);
-        return completed(state.get(counts.name()).read(ranges, columns.storedColumns(counts), work), columns);
+        BitSet stored = columns.storedColumns(counts);
+        stored.set(0, parts.keyWidth());
+        return completed(state.get(counts.name()).scan(ranges, stored, ValueBounds.NONE, work), columns);
     }
 
     @Override
