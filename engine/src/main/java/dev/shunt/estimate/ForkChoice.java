@@ -56,10 +56,13 @@ public record ForkChoice(Set<Identity> builtAnew, double secondsSaved) {
         for (StoreId fork : forks.reversed()) {
             WorkCount.StoreWork work = count.stores().get(fork);
             double own = work.stepsAnew - stepsAsFork(work);
-            // A check holds hardly any rows, so their share says nothing.
-            boolean takesFew = work.rowsPatched < FEW_ROWS * work.rowsAnew || scope.store(fork) instanceof Store.Check;
-            double gain = gains.merge(fork, takesFew ? Math.max(0, own) : own, Double::sum);
             List<StoreId> above = forksAbove(fork, scope);
+            // What differs below groups is inferred as if each row that differs were of another group, which can be
+            // several times too much.
+            double few = scope.store(fork) instanceof Store.Groups && !above.isEmpty() ? MANY_ROWS : FEW_ROWS;
+            // A check holds hardly any rows, so their share says nothing.
+            boolean takesFew = work.rowsPatched < few * work.rowsAnew || scope.store(fork) instanceof Store.Check;
+            double gain = gains.merge(fork, takesFew ? Math.max(0, own) : own, Double::sum);
             // A copy has no label of its own, and is a fork whenever what it copies is.
             double passedUp = labels.containsKey(fork) ? Math.max(0, gain) : gain;
             above.forEach(input -> gains.merge(input, passedUp / above.size(), Double::sum));

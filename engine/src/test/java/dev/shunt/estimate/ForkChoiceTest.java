@@ -60,6 +60,32 @@ class ForkChoiceTest {
         }
     }
 
+    /** A sample seldom has two loans of one member, so each loan that goes seems to change the totals of another. */
+    @Test
+    void groupsStayForksBelowTotalsOfWhichFewGo() {
+        String tables = """
+                CREATE TABLE loans (id BIGINT PRIMARY KEY, member BIGINT, book BIGINT, fee BIGINT);
+                CREATE TABLE members (id BIGINT PRIMARY KEY, town BIGINT, kind BIGINT);
+                """;
+        String views = tables + """
+                CREATE VIEW lent AS SELECT l.*, town FROM loans l JOIN members m ON m.id = member WHERE kind >= %d;
+                CREATE VIEW owed AS SELECT member, sum(fee) AS fees FROM lent GROUP BY 1;
+                CREATE VIEW shares AS SELECT l.*, length(md5(md5((fee + fees)::text)) || town) AS share FROM lent l JOIN owed USING (member);
+                CREATE VIEW by_town AS SELECT town, sum(share) AS shares FROM shares GROUP BY 1;
+                CREATE VIEW by_book AS SELECT book, sum(share * town) AS shares FROM shares GROUP BY 1;
+                CREATE VIEW by_fee AS SELECT fee, sum(share + book) AS shares FROM shares GROUP BY 1;
+                """;
+        try (var rig = new EstimateRig(tables)) {
+            rig.load("loans", 3 * ROWS, id -> new Object[] {id, id * 7919 % ROWS, id % 11, id % 13});
+            rig.load("members", ROWS, id -> new Object[] {id, id % 7, id % 17});
+            rig.migrate(rig.plan(views.formatted(0)));
+            Plan plan = rig.plan(views.formatted(1));
+
+            assertThat(plan.transition().forks()).isGreaterThan(4);
+            assertThat(rig.forkChoice(plan)).isEqualTo(ForkChoice.ALL_FORKS);
+        }
+    }
+
     /** One late loan more moves all of a member's later loans into other runs. */
     @Test
     void aWindowOverRenumberedRunsIsBuiltAnewBelowAFork() {
