@@ -35,4 +35,6 @@ A loss is six times rarer, and takes six shards in place of one, which needs the
 **Wrong guess.** The old balancing took a replica from any node that was heavier than the new one. With neighbouring shards on the same nodes it emptied a few and filled them up again:
 a 41st node moved 223 replicas of 1,280 shards, where 93 do. The heaviest now give first.
 
+Sets have since become a little smaller, and their nodes take turns to lead, so that [a failover is spread over four disks](landing-warm.md).
+
 **What is left.** Growth moves single replicas, and so adds sets: 54 after growing from 20 nodes to 40 one at a time, and 71 all at once. Nothing regroups them, or a placement that an earlier build made.

@@ -34,9 +34,9 @@ With the rebooted node's memory capped, on a machine that was losing nearly half
 | 600 MB; 100,000 | The same. Whether the disk or the crowded cores made that epoch slow was not traced | 7.4 |
 | 1,100 MB; 3,000 | All was found in memory, so it had no trial of its disk. The JVM then grew, and pushed the files out | 20 |
 
-So it was wrong to trust what is cached before the node leads. Shards that take over two thirds of the room now count as on disk. That run has not been repeated.
+So it was wrong to trust what is cached before the node leads. Shards that take over two thirds of the room now count as on disk. At two fifths of that size and speed, the three cases then gave 8.6, 3.0 and 3.4 s.
 
 **Cost.** A return takes as long as the reading. A failed trial costs one stall of 3 s and a replay. Leaders are less even after a failover, until their best placed nodes have read. None of this has run on forty machines.
 
-**What is left.** A stop, a slow node and a failover do not wait for the reading, so a shard of 1.2 GB on such a disk still costs 10 s. Below feature level 7, only step 4 is taken.
+**What is left.** A stop, a slow node and a failover do not wait for the reading: see [how they land](landing-warm.md). Below feature level 7, only step 4 is taken.
 A new coordinator forgets how long a node was to rest.

@@ -25,6 +25,8 @@ final class CacheWarmer {
     private static final Logger LOG = LoggerFactory.getLogger(CacheWarmer.class);
     private static final Pattern AVAILABLE = Pattern.compile("MemAvailable:\\s*(\\d+) kB");
     private static final int PIECE_BYTES = 1 << 20;
+    private static final int SAMPLES = 16;
+    private static final int SAMPLE_BYTES = 64 << 10;
 
     /** A leader that must fetch no more of its pages from the disk keeps the pace. */
     private static final double NEGLIGIBLE_SHARE = 0.02;
@@ -119,6 +121,23 @@ final class CacheWarmer {
     /** Asks the system, since it may have dropped what was read. */
     static long missingBytes(UsedFile file) {
         return forEachMissing(file, (_, _, _, _) -> true);
+    }
+
+    /** By a sample, as followers ask this of all their files every few seconds. */
+    static double missingShare(UsedFile file) {
+        long sampled = 0;
+        long missing = 0;
+        try (var cached = new CachedFile(file.path)) {
+            long stride = SAMPLE_BYTES * Math.max(1, cached.size() / SAMPLE_BYTES / SAMPLES);
+            for (long offset = 0; offset < cached.size(); offset += stride) {
+                int length = (int) Math.min(SAMPLE_BYTES, cached.size() - offset);
+                sampled += length;
+                missing += cached.missingBytes(offset, length);
+            }
+        } catch (IOException e) {
+            LOG.debug("could not look at {}", file.path, e);
+        }
+        return (double) missing / Math.max(1, sampled);
     }
 
     private interface Pieces {

@@ -170,7 +170,7 @@ final class DiskCache implements ShardCache {
                     shards.forEach(shard -> misses.put(
                             shard,
                             Math.round(usedFilesOf(Set.of(shard)).stream()
-                                    .mapToDouble(file -> file.lookupsForAByte() * CacheWarmer.missingBytes(file))
+                                    .mapToDouble(file -> file.lookupsASecond() * CacheWarmer.missingShare(file))
                                     .sum())));
                     return misses;
                 },

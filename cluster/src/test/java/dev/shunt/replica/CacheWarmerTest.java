@@ -56,6 +56,7 @@ class CacheWarmerTest {
 
         assertThat(warmer.read(() -> CacheWarmer.within(5 * MIB, files))).isEqualTo(2 * MIB);
         assertThat(files).map(CacheWarmer::missingBytes).containsExactly(4 * MIB, MIB, 0L, 0L, 0L);
+        assertThat(files).map(CacheWarmer::missingShare).containsExactly(1.0, 0.5, 0.0, 0.0, 0.0);
     }
 
     @Test

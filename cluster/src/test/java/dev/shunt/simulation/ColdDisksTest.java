@@ -140,6 +140,23 @@ class ColdDisksTest {
                 .containsOnly(0.0);
     }
 
+    @Test
+    void aBackfillWaitsUntilTheyHaveReadThem() {
+        begin(5, new SimulatedCache.Model(SHARD_BYTES, 8 * SHARD_BYTES, 125 << 20, 100_000));
+        NodeId lost = rehearsal.shardLeaderOtherThan(cluster.log.leader().orElseThrow());
+        Set<ShardId> moved = ledBy(lost);
+        cluster.crash(lost);
+        world.runUntil("the failover", ofSeconds(5), () -> ledBy(lost).isEmpty());
+        List<NodeId> leaders = cluster.state().generation().leaders();
+
+        rehearsal.await(cluster.operator.begin(Change.GREEN.target()));
+        world.runUntil("the first scan", ofSeconds(30), () -> rehearsal.rowsScanned() > 0);
+
+        assertThat(moved)
+                .map(shard -> cluster.disk(leaders.get(shard.number())).cache().missingShareOf(shard))
+                .containsOnly(0.0);
+    }
+
     private void begin(int nodes, SimulatedCache.Model model) {
         Setup setup = Setup.steady()
                 .withNodes(nodes)

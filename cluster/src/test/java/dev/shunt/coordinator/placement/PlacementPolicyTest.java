@@ -8,6 +8,7 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.topology.Peer;
 import java.util.Collections;
 import java.util.List;
+import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
@@ -88,6 +89,23 @@ class PlacementPolicyTest {
                     .toList());
             assertThat(shape.nodes()).allMatch(node -> Collections.frequency(leaders, node) <= shards / 40 + 1);
         }
+    }
+
+    /** A node is in two sets, so it has four partners, of which each can then take one of its four shards. */
+    @ParameterizedTest
+    @CsvSource({"40", "3"})
+    void nearlyEveryNodeLeadsNoMoreThanTwoShardsOfASet(int hosts) {
+        ClusterShape shape = shape(40, hosts, 160);
+        List<List<NodeId>> replicas =
+                place(shape, Placement.NONE, new TreeSet<>(shape.nodes())).replicas();
+
+        List<List<Object>> led = replicas.stream()
+                .map(nodes -> List.of(nodes.getFirst(), Set.copyOf(nodes)))
+                .toList();
+        assertThat(led.stream()
+                        .filter(each -> Collections.frequency(led, each) > 2)
+                        .distinct())
+                .hasSizeLessThanOrEqualTo(4);
     }
 
     @ParameterizedTest
