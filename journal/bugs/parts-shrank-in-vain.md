@@ -18,6 +18,8 @@ If that is seen twice in a row, and other writers do not explain the time, the s
 | Doubling alone | L4 took 31 s, with a lag of 5.5 s: nine parts or so, each of which parses the old and the new object |
 | **Doubling, and then a round** | 17 s, with a lag of 2.7 s. Single runs on two shared cores |
 
+L11's `UPDATE` took 122 s, beside 29,000 rows a second. That node had 3 GB, as with 1 GB the statement's read loses its point.
+
 **Tests.** `PartSizeTest.partsGrowIfSmallerOnesAreNoCheaper` and `LoadRoundTest.soHasOneWhosePartsCostTheSameAtAnySize`.
 
 **Cost.** Noise can make dear rows look like a fixed cost. One part then takes up to twice as long as an earlier one did.
