@@ -175,11 +175,13 @@ class BehindTest implements Observer {
     @Test
     void oneThatCouldNotBeBuiltAgainCatchesUp() {
         start(Setup.steady());
+        rehearsal.await(
+                cluster.operator.addView("extra", "SELECT id * 2 AS k, count(*) AS n FROM orders GROUP BY id * 2"));
         cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(20));
         rehearsal.enlargeSamples(_ -> true, 1e18);
 
-        fallBehind("spread");
-        awaitFreshViews();
+        fallBehind("extra");
+        world.runUntil("the view's return", Calm.PATIENCE, () -> setAside().isEmpty());
 
         assertThat(steps).noneMatch(Step.GiveUpRound.class::isInstance);
     }
@@ -189,7 +191,8 @@ class BehindTest implements Observer {
     void itIsBuiltAgainAtOnceIfMostOfItsRowsHaveGone(boolean haveGone) {
         start(Setup.steady());
         cluster.network.stall(ToWorker.SHUFFLE, ofSeconds(20));
-        rehearsal.enlargeSamples(store -> !haveGone || !isNoImage(store), 1e7);
+        rehearsal.enlargeSamples(_ -> true, 1e7);
+        rehearsal.enlargeSamples(store -> haveGone && !isNoImage(store), 10);
 
         fallBehind("spread");
         world.runFor(ofSeconds(3));
