@@ -73,4 +73,4 @@ Facts that are spread by only a part of their key stay one piece. A range could 
 ## What stands in the way
 Shares of a backfill on forty machines, in the last profile: lookups 39%, with loading copies at 9 and probes of stored runs at 8; sorts and writing 19; formulas 12; the shuffle 11. Reading ranges of runs is 20 of all that.
 No part has a single cause that is left. Half would take fewer steps: formulas fused into one loop, and vectors narrower than eight bytes, above all for truths.
-The half of a `FULL JOIN` that starts from the other side is still about 8% of the changes.
+The half of a `FULL JOIN` that starts from the other side was about 8% of the changes, and [its totals now need no pass](passes-of-a-snowflake.md).

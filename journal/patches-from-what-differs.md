@@ -57,7 +57,7 @@ a copy that replaces its family takes their place.
 
 ## Left open
 - **`parcels`' 12 changes are far from a quarter of DuckDB's time.** Six passes over all parcels, of 0.9-2.2 µs a parcel, are about half of what is left. Changes 06, 08, 09 and 10 make one each, and 11 two, which is their least.
-- The half of a `FULL JOIN` that starts from the other side takes a seventh of change 06, to find 6% of its rows. For totals it could be all of that side, less the matches that the first half sees anyway.
+- The half of a `FULL JOIN` that starts from the other side takes a seventh of change 06, to find 6% of its rows. For totals it could be all of that side, less the matches that the first half sees anyway. It [now is](passes-of-a-snowflake.md).
 - A difference through lookups was one piece on each shard, and [is now cut](cheaper-passes.md#differences-in-pieces).
 - A new column was no further part of an index or a ranking. It [is now](further-columns.md).
 - A sum whose formula gains a term, as in change 08, is computed anew through all 12 lookups. The old sum plus a sum of that term would need about half of them. Not built.
