@@ -9,7 +9,7 @@ That is three stores of the facts' size, in six stages. Cohorts and users by cou
 | Option | |
 |---|---|
 | Rewrite the normal form, as `GroupsBeforeJoin` does where the groups are stored already | The groups' identity would depend on their aggregates. Adding `max(used_at)` would then build the view anew, and all below it. Not built |
-| Let a ranking be the root of lookups | Spares the index, but not the referrers, which would hold its text key. Not built |
+| Let a ranking be the root of lookups | Spares the index, but not the referrers, which would hold its text key. Since built [for a stack that looks up its own key](a-graph-as-dbt-lays-it-out.md), which needs none |
 | **Move the facts to the key that they look up,** if a window spreads them by it anyway | Built. One store where there were four. It serves views that show the joined rows, and only where [all lookups go by that key](bugs/ranked-facts-keyed-by-a-dimension.md) |
 | **Feed the same accumulators from groups of the facts** | Built: `GroupedFacts`. Each accumulator holds what it held, so only its edge differs |
 
