@@ -9,6 +9,7 @@ On three nodes at full rate the replay's first epoch was aborted for its size, a
 A replay does the work of several epochs on fewer nodes, and had the limit of one.
 
 **Fix.** See [the design](../landing-warm.md). A lost zone on ordinary cloud disks still misses the 10 s.
+L10's probe, with one core to a node in place of two, gave 7.7 to 8.3 s in three kills, and no abort. It was not run so before the fix.
 
 **Tests.** `ColdMachinesTest`, `ColdDisksTest`, `CacheWarmerTest`, `LongReplayTest`, `PlacementPolicyTest`.
 
