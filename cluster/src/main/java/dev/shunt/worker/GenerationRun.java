@@ -420,6 +420,11 @@ final class GenerationRun {
         }
 
         @Override
+        public int featureLevel() {
+            return featureLevel.getAsInt();
+        }
+
+        @Override
         public Duration now() {
             return threads.loop().now();
         }

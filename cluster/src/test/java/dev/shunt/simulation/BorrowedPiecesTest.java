@@ -18,7 +18,9 @@ import dev.shunt.topology.NodeId;
 import dev.shunt.transport.Endpoint;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 import java.util.stream.LongStream;
@@ -74,8 +76,34 @@ class BorrowedPiecesTest {
         assertThat(helped.cluster.audits.scans().rowsScanned(ofOrders))
                 .isEqualTo(reading.rows().get("orders").size());
         assertThat(helped.cluster.state().generation().number()).isEqualTo(generation);
-        assertThat(loans().map(Sent::from)).isNotEmpty().containsOnly(SLOW);
+        assertThat(loans().map(Sent::to)).isNotEmpty().doesNotContain(SLOW);
+        var behind = new HashSet<>(Set.of(SLOW));
+        loans().forEach(loan -> {
+            assertThat(behind).as("the slow one, and those that have helped").contains(loan.from);
+            behind.add(loan.to);
+        });
         helped.finish();
+    }
+
+    @Test
+    void followersHelpBeforeTheirOwnPiecesHaveRunOut() {
+        Duration late = timeOfFirstLoan(quiet(setup(CORES).atFeatureLevel(LoanMessage.Wanted.LEVEL_OF_TIMES - 1)));
+        assertThat(sent)
+                .as("times below their feature level")
+                .noneMatch(each -> each.message instanceof LoanMessage.Wanted wanted
+                        && wanted.nanosLeft().isPresent());
+
+        Duration early = timeOfFirstLoan(quiet(setup(CORES)));
+
+        assertThat(early).isLessThan(late.minusSeconds(1));
+    }
+
+    private Duration timeOfFirstLoan(Rehearsal rehearsal) {
+        Duration start = rehearsal.world.now();
+        var times = new ArrayList<Duration>();
+        onLoan = (_, _) -> times.add(rehearsal.world.now().minus(start));
+        timeOf(rehearsal);
+        return times.getFirst();
     }
 
     @Test

@@ -130,6 +130,7 @@ final class BorrowedLoan {
                 return true;
             }
             reading.measure(piece.rows());
+            builder.lender.slowdown.spentForOthers(reading.processorNanos());
             rowsRead.addAndGet(reading.rowsRead());
             if (unread.decrementAndGet() == 0) {
                 finish();

@@ -8,15 +8,20 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 
 /**
- * The follower's side of the {@linkplain LoanMessage loans}. Once this node's own pieces have run out, it joins the scan of the leader
- * that is furthest behind, and keeps to that until its end. Safe from any thread.
+ * The follower's side of the {@linkplain LoanMessage loans}. It joins the scan of the leader that is furthest behind, and borrows from it
+ * whenever it is ahead. It does not wait until its own pieces have run out: the leader must still sort all the rows, and this node's own
+ * followers can help it in turn. Safe from any thread.
  */
 final class Borrower {
     /** So the next has come before the threads run out of pieces. */
     private static final int LOANS_AT_ONCE = 2;
+
+    /** Joining costs the loading of copies, and the longer a time is, the rougher. */
+    private static final double TIMES_ITS_OWN = 1.33;
 
     private record Want(NodeId leader, LoanMessage.Wanted wanted) {
         boolean isFor(BorrowedScan scan) {
@@ -111,17 +116,45 @@ final class Borrower {
         if (isOpening || isAsking || (scan == null && wants.isEmpty())) {
             return;
         }
-        if (builder.hasPiecesLeft()) {
-            leave();
-        } else if (scan != null && wants.values().stream().anyMatch(want -> want.isFor(scan))) {
+        boolean isFree = !builder.hasPiecesLeft();
+        Optional<Want> joined = wants.values().stream()
+                .filter(want -> scan != null && want.isFor(scan))
+                .findFirst();
+        if (joined.filter(want -> isFree || isAheadOf(want, 1, 0)).isPresent()) {
             ask();
-        } else {
-            wants.values().stream()
-                    .filter(want -> plans.get(want.wanted.scan()).compiled.isDone())
-                    .filter(this::canHelpWith)
-                    .max(Comparator.comparingLong(want -> want.wanted.backlog()))
-                    .ifPresent(this::join);
+            return;
         }
+        // Copies that it keeps for later must not be what its own pieces wait for.
+        if (!isFree && !(joined.isPresent() && builder.lender.isScanningAllOf(scan.plan))) {
+            leave();
+        }
+        wants.values().stream()
+                .filter(want -> planOf(want).compiled.isDone())
+                .filter(want -> isFree ? canHelpWith(want) : isFarAheadOf(want))
+                .max(Comparator.comparingLong(want -> want.wanted.backlog()))
+                .ifPresent(this::join);
+    }
+
+    private ScanPlan planOf(Want want) {
+        return plans.get(want.wanted.scan());
+    }
+
+    private boolean isFarAheadOf(Want want) {
+        return isAheadOf(want, TIMES_ITS_OWN, builder.lender.leastNanosWorthJoining())
+                && builder.lender.mayJoinAnother(planOf(want));
+    }
+
+    /** Only times of the same scan are compared, as nodes learn at different moments what the others cost. */
+    private boolean isAheadOf(Want want, double times, double byNanos) {
+        // Borrowed pieces go before all of a node's own.
+        if (builder.lender.hasMoreUrgentThan(planOf(want))
+                || !plans.values().stream().allMatch(plan -> plan.compiled.isDone())) {
+            return false;
+        }
+        return want.wanted
+                .nanosLeft()
+                .flatMap(theirs -> builder.lender.nanosLeft(planOf(want)).filter(own -> theirs > times * own + byNanos))
+                .isPresent();
     }
 
     /** A node that was slow with its own pieces would only hold up one that is nearly done. */

@@ -2,6 +2,7 @@ package dev.shunt.engine.build;
 
 import dev.shunt.topology.NodeId;
 import dev.shunt.work.WorkContext;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
@@ -12,11 +13,14 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.stream.Stream;
 
 /** The leader's side of the {@linkplain LoanMessage loans}, for all the shards that a node leads. Safe from any thread. */
 final class Lender {
     /** About a second. With less left, a follower would hardly have loaded the shard's copies before the end. */
     private static final int LEAST_BACKLOG = 6;
+
+    private static final Duration BETWEEN_CALLS = Duration.ofNanos((long) PieceSize.NANOS_OF_A_PIECE);
 
     private record LoanId(NodeId follower, long number) {}
 
@@ -36,6 +40,7 @@ final class Lender {
     private final Map<NodeId, Long> lastAsks = new HashMap<>();
     private final Map<LoanId, Lent> loans = new HashMap<>();
     private Set<NodeId> called = Set.of();
+    private Duration calledAt = Duration.ZERO;
 
     Lender(BulkBuilder builder, OtherReplicas replicas) {
         this.builder = builder;
@@ -51,6 +56,7 @@ final class Lender {
             slowdown.forget();
         }
         scans.add(scan);
+        scan.plan.rowsOfAShard = scan.rows;
         observeScans();
     }
 
@@ -70,6 +76,17 @@ final class Lender {
     void saved(int shard, SavedShard saved) {
         synchronized (this) {
             savedByShard.put(shard, saved);
+        }
+        callForHelp();
+    }
+
+    /** The scans have moved on. Followers compare their own with them, so they are told several times a second. */
+    void remind() {
+        synchronized (this) {
+            if (replicas.now().minus(calledAt).compareTo(BETWEEN_CALLS) < 0) {
+                return;
+            }
+            calledAt = replicas.now();
         }
         callForHelp();
     }
@@ -110,7 +127,10 @@ final class Lender {
                                     its.plan.key,
                                     its.shard,
                                     savedByShard.get(its.shard).checkpoint(),
-                                    backlog)));
+                                    backlog,
+                                    nanosLeft(its.plan)
+                                            .filter(_ ->
+                                                    replicas.featureLevel() >= LoanMessage.Wanted.LEVEL_OF_TIMES))));
         }
         return wants;
     }
@@ -145,6 +165,49 @@ final class Lender {
                         .sum()
                 * slowdown.factor()
                 / builder.resources.threads());
+    }
+
+    /** How long the led shards' rest of this scan would take without help, if nothing else were scanned. Empty until that can be told. */
+    synchronized Optional<Long> nanosLeft(ScanPlan plan) {
+        observeScans();
+        long rows = undealt(plan).mapToLong(ScanPieces::rowsToLend).sum();
+        return rows == 0
+                ? Optional.of(0L)
+                : plan.pieceSize.nanosOfARow().stream()
+                        .mapToObj(each -> (long) (rows * each * slowdown.factor() / builder.resources.threads()))
+                        .findFirst();
+    }
+
+    /** Of a follower's lead. That is less than it takes to be called, as it may be in one of several scans. */
+    double leastNanosWorthJoining() {
+        return leastBacklog * PieceSize.NANOS_OF_A_PIECE * 2 / 3;
+    }
+
+    /** Whether some led shards have a rest of this scan, and none of them waits for room. */
+    synchronized boolean isScanningAllOf(ScanPlan plan) {
+        return undealt(plan).findAny().isPresent() && undealt(plan).allMatch(scan -> scan.reader.isAdmitted());
+    }
+
+    /** It must know its own pace, and have room for another shard's copies. One that is being helped has its helpers' rows to sort. */
+    synchronized boolean mayJoinAnother(ScanPlan plan) {
+        return undealt(plan)
+                .allMatch(scan -> slowdown.isKnown()
+                        && scan.reader.isAdmitted()
+                        && scan.reader.leavesRoomForAnother()
+                        && !joined.containsValue(scan));
+    }
+
+    /** Whether a led shard has pieces that this node would run before its own of that scan. */
+    synchronized boolean hasMoreUrgentThan(ScanPlan plan) {
+        return scans.stream()
+                .filter(scan -> !scan.isDealt() && !scan.plan.equals(plan))
+                .anyMatch(scan -> scan.plan.priority > plan.priority
+                        || TaskQueue.isShort(scan.rows, plan.rowsOfAShard)
+                        || scan.plan.backfills.getFirst().migration != plan.backfills.getFirst().migration);
+    }
+
+    private Stream<ScanPieces> undealt(ScanPlan plan) {
+        return scans.stream().filter(scan -> scan.plan.equals(plan) && !scan.isDealt());
     }
 
     private static double timesOfAPiece(ScanPieces scan) {
@@ -192,6 +255,7 @@ final class Lender {
         replicas.send(follower, new LoanMessage.Loan(ask.number(), deal.pieces(), ranges));
         // A task that waits for room may have nothing left to wait for.
         builder.scheduler.wake();
+        remind();
     }
 
     private void refuseForGood(NodeId follower, LoanMessage.Ask ask) {

@@ -1,14 +1,16 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.storage.CheckpointId;
+import dev.shunt.value.Since;
 import java.util.List;
+import java.util.Optional;
 
 /**
  * How a shard's leader lends pieces of a scan to a follower. See journal/pieces-on-any-replica.md.
  *
  * <pre>
  * leader                         follower
- *   |--- Wanted -------------------->|  opens the snapshot in its replica, once its own pieces have run out
+ *   |--- Wanted -------------------->|  opens the snapshot in its replica, once it is well ahead of the leader
  *   |<-- Ask ------------------------|
  *   |--- Loan, or Refusal ---------->|  scans the pieces, and sends their rows to all shards' leaders
  *   |<-- Done -----------------------|  once all of those have acknowledged them
@@ -24,8 +26,17 @@ public sealed interface LoanMessage {
      *
      * @param checkpoint which the follower holds. It has the scan's snapshot, and so have all that follow it until the scan has ended
      * @param backlog how long the leader would go on scanning alone, in the times of a piece
+     * @param nanosLeft how long this scan alone would take it, on all its shards. Empty until it can tell
      */
-    record Wanted(ScanKey scan, int shard, CheckpointId checkpoint, long backlog) implements LoanMessage {}
+    record Wanted(
+            ScanKey scan,
+            int shard,
+            CheckpointId checkpoint,
+            long backlog,
+            @Since(Wanted.LEVEL_OF_TIMES) Optional<Long> nanosLeft)
+            implements LoanMessage {
+        public static final int LEVEL_OF_TIMES = 7;
+    }
 
     /** It spares the follower opening a snapshot only to be refused. */
     record Unwanted() implements LoanMessage {}

@@ -33,6 +33,11 @@ public interface OtherReplicas {
     /** It may arrive late, twice or out of order. If it is lost, the generation must end. */
     void send(NodeId to, LoanMessage message);
 
+    /** The cluster's. */
+    default int featureLevel() {
+        return Integer.MAX_VALUE;
+    }
+
     /** By a monotonic clock. It decides only whether followers are called, and never a row. */
     Duration now();
 

@@ -35,6 +35,7 @@ final class PieceScan implements AutoCloseable {
     private Map<Integer, CrowdedKeys.Tally> tallies;
     private BatchCursor rows;
     private int rowsAtOnce;
+    private boolean isAFirst;
 
     /** The backfill whose expressions are running, unless they are those of the source. */
     private RunningBackfill evaluating;
@@ -85,6 +86,7 @@ final class PieceScan implements AutoCloseable {
                 .toList();
         tallies = scan.newTallies();
         rows = piece;
+        isAFirst = !scan.hasEndedAPiece;
     }
 
     /** Reads a step's worth of batches, and returns whether there are more. If not, all rows have gone to the shuffles. */
@@ -174,7 +176,8 @@ final class PieceScan implements AutoCloseable {
 
     /** Once it has ended, sizes later pieces by it. */
     void measure(long storedRows) {
-        plan.pieceSize.measured(storedRows, nanos, rowsToCharge());
+        plan.pieceSize.measured(storedRows, nanos, rowsToCharge(), isAFirst);
+        scan.hasEndedAPiece = true;
     }
 
     @Override

@@ -1,6 +1,7 @@
 package dev.shunt.engine.build;
 
 import dev.shunt.batch.Sizes;
+import java.util.OptionalDouble;
 
 /**
  * How many stored rows the next piece of a pass should have. No range can be saved before its pieces have ended, so those must be
@@ -8,7 +9,7 @@ import dev.shunt.batch.Sizes;
  */
 final class PieceSize {
     static final int FIRST_ROWS = 2_048;
-    private static final double NANOS_OF_A_PIECE = 150e6;
+    static final double NANOS_OF_A_PIECE = 150e6;
     private static final int MOST_PIECES_IN_THAT_TIME = 32;
 
     private static final int PIECES_AT_ONCE = 4;
@@ -16,11 +17,16 @@ final class PieceSize {
     /** What is assumed before anything is known. */
     private static final int FIRST_FAN_OUT = 8;
 
+    /** What each piece leaves of the weight of those before it, as the code is still being compiled during the first. */
+    private static final double WEIGHT_KEPT = 0.9;
+
     private record Cost(double nanosEach, double chargeEach) {}
 
     private final long usualRows;
     private final long mostRows;
     private volatile Cost last;
+    private double recentNanos;
+    private double recentRows;
 
     PieceSize(Sizes sizes) {
         usualRows = sizes.bufferRows();
@@ -42,7 +48,10 @@ final class PieceSize {
         Cost cost = last;
         return cost == null
                 ? usualRows
-                : Math.clamp((long) (NANOS_OF_A_PIECE / cost.nanosEach), 1, MOST_PIECES_IN_THAT_TIME * usualRows);
+                : Math.clamp(
+                        (long) (NANOS_OF_A_PIECE / nanosOfARow().orElse(cost.nanosEach)),
+                        1,
+                        MOST_PIECES_IN_THAT_TIME * usualRows);
     }
 
     boolean isMeasured() {
@@ -55,8 +64,23 @@ final class PieceSize {
         return cost != null && allowed / cost.chargeEach >= PIECES_AT_ONCE * usualRows;
     }
 
-    /** A piece of about so many stored rows has ended. */
-    void measured(long rows, long nanos, long charged) {
-        last = new Cost(Math.max(1, (double) nanos / rows), Math.max(1, (double) charged / rows));
+    /** Of processor time. Empty until a piece has ended that had no copies to load. */
+    synchronized OptionalDouble nanosOfARow() {
+        return recentRows == 0 ? OptionalDouble.empty() : OptionalDouble.of(Math.max(1, recentNanos / recentRows));
+    }
+
+    /**
+     * A piece of about so many stored rows has ended.
+     *
+     * @param wasAFirst whether it may have loaded its shard's copies, which says nothing of later pieces
+     */
+    synchronized void measured(long rows, long nanos, long charged, boolean wasAFirst) {
+        if (!wasAFirst) {
+            recentNanos = WEIGHT_KEPT * recentNanos + nanos;
+            recentRows = WEIGHT_KEPT * recentRows + rows;
+        }
+        if (!wasAFirst || recentRows == 0) {
+            last = new Cost(Math.max(1, (double) nanos / rows), Math.max(1, (double) charged / rows));
+        }
     }
 }

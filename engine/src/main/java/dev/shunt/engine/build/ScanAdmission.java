@@ -20,13 +20,15 @@ final class ScanAdmission {
     }
 
     synchronized boolean tryAdmit(int migration, long expectedBytes) {
-        if (expectedBytes > mostBytes / NEGLIGIBLE_PART
-                && expectedBytes > mostBytes - bytes
-                && bytesByMigration.containsKey(migration)) {
+        if (!hasRoomFor(expectedBytes) && bytesByMigration.containsKey(migration)) {
             return false;
         }
         add(migration, expectedBytes);
         return true;
+    }
+
+    synchronized boolean hasRoomFor(long expectedBytes) {
+        return expectedBytes <= mostBytes / NEGLIGIBLE_PART || expectedBytes <= mostBytes - bytes;
     }
 
     synchronized void leave(int migration, long expectedBytes) {

@@ -64,6 +64,9 @@ final class ScanPlan {
 
     ScannedSource source;
 
+    /** As in {@link BuildTask#rowsOfItsScan}, on the led shard that began last. */
+    volatile long rowsOfAShard;
+
     /** About what a batch takes for each row: its columns, as they are decoded and added up, and the results of all formulas. */
     long bytesOfARow;
 

@@ -23,6 +23,9 @@ final class ScanReader {
     private PassRows rows;
     private final Map<Integer, CrowdedKeys> crowdedKeys = new HashMap<>();
 
+    /** Until then its pieces also load what they share. */
+    volatile boolean hasEndedAPiece;
+
     /** @param resumes whether another node or an earlier generation reads some of the keys */
     ScanReader(ScanPlan plan, int shard, ShardSnapshot snapshot, boolean resumes, BulkBuilder builder) {
         this.plan = plan;
@@ -40,6 +43,15 @@ final class ScanReader {
     boolean tryAdmit() {
         admitted = admitted || builder.admission.tryAdmit(migration(), expectedBytes);
         return admitted;
+    }
+
+    boolean isAdmitted() {
+        return admitted;
+    }
+
+    /** Whether the copies of one more shard like this one would fit. */
+    boolean leavesRoomForAnother() {
+        return builder.admission.hasRoomFor(expectedBytes);
     }
 
     private int migration() {

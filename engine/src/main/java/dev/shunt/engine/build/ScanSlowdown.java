@@ -15,6 +15,7 @@ final class ScanSlowdown {
     private boolean isScanning;
     private long elapsedNanos;
     private long processorNanos;
+    private double factorBefore = 1;
 
     ScanSlowdown(int threads) {
         this.threads = threads;
@@ -31,13 +32,26 @@ final class ScanSlowdown {
         processorNanos += nanos;
     }
 
-    /** The scans that follow are judged by themselves. */
+    /** Borrowed pieces delay this node's own without showing that it is slow. */
+    synchronized void spentForOthers(long nanos) {
+        processorNanos += isScanning ? nanos : 0;
+    }
+
+    /** The scans that follow are judged by themselves, once they have run for the time of a piece. */
     synchronized void forget() {
+        factorBefore = factor();
         elapsedNanos = 0;
         processorNanos = 0;
     }
 
+    /** Pieces count only as wholes, so after three on each thread the factor is within a third. */
+    synchronized boolean isKnown() {
+        return processorNanos >= 3 * threads * PieceSize.NANOS_OF_A_PIECE;
+    }
+
     synchronized double factor() {
-        return processorNanos == 0 ? 1 : Math.clamp((double) elapsedNanos * threads / processorNanos, 1, MOST);
+        return processorNanos < PieceSize.NANOS_OF_A_PIECE
+                ? factorBefore
+                : Math.clamp((double) elapsedNanos * threads / processorNanos, 1, MOST);
     }
 }

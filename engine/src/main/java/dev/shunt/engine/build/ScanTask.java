@@ -129,6 +129,7 @@ final class ScanTask implements BuildTask {
         addNextTask();
         builder.lender.slowdown.spent(reading.processorNanos());
         scan.ended(deal, reading.rowsRead());
+        builder.lender.remind();
     }
 
     private void charge() {

@@ -7,7 +7,7 @@
  * each shard's chunks      --SortTask--> runs --FinishTask--> traces --> an epoch
  * </pre>
  *
- * <p>A follower whose own pieces have run out {@linkplain dev.shunt.engine.build.LoanMessage borrows} some of a leader that is behind.
+ * <p>A follower that is well ahead {@linkplain dev.shunt.engine.build.LoanMessage borrows} some of a leader that is behind.
  *
  * <p>Work comes in short steps that never block, and chunks are sorted into a run once their share of the heap is full. A new
  * generation starts with none of this. So epochs also put the runs into the shards' states, a {@linkplain
