@@ -8,7 +8,7 @@ a test that took 266 ms sent all shards back to a checkpoint, a node that waited
 1. An epoch *waited for* a leader (`EpochTimes`) if that was busy for over 0.75 s, half the epoch, and twice as long as any sound leader. Its machine must be to blame too: a canary says so, or its tasks are on a processor for under a tenth of their time, and a quarter of the median node's share.
    A link or a stopped process shows in no task. So a node that fails those canaries is also blamed for an epoch whose length no sound leader's work explains.
 2. Five such epochs of eight bring a handover, or two if a canary agrees. Epochs from before the canary's verdict count.
-3. An epoch that has taken 3 s more than usual, or 4.5 s, stands still, as does a checkpoint after 5 s. Only then do all go back to a checkpoint.
+3. An epoch that has taken 3 s more than usual, or 4.5 s, stands still, as does a checkpoint after 5 s, or a handover from a disk whose flushes take a second (one kept all scans waiting for 11 s). Only then do all go back to a checkpoint.
 4. The node rests for 30 s, and after a relapse for 4 minutes, doubling up to an hour.
 5. A leader's waits for its disk are excused in a replay, a load, a dataflow's first epoch and while it reads its shards, as any other replica is colder.
 

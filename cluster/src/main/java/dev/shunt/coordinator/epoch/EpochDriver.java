@@ -231,6 +231,7 @@ final class EpochDriver {
     void review(boolean urgent) {
         checkpoints.tellWindowWhetherAnyIsPossible();
         checkpoints.tellRosterWhatSavesTake();
+        roster.handoverHasTaken(handover.preparingFor());
         epochStartedAt.map(term.loop()::since).ifPresent(this::reviewRunningEpoch);
         if (caughtUp) {
             loadFeed.review(point);

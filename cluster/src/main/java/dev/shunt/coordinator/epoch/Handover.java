@@ -21,6 +21,7 @@ final class Handover {
     private final ScanProgress scans;
     private Optional<Duration> allowedPause = Optional.empty();
     private Optional<Duration> pausedAt = Optional.empty();
+    private Duration requestedAt = Duration.ZERO;
     private boolean hasSeenASave;
 
     Handover(EventLoop loop, Checkpointer checkpoints, ScanProgress scans) {
@@ -35,6 +36,7 @@ final class Handover {
             return;
         }
         if (checkpoints.timeToSave().compareTo(longestPause) <= 0) {
+            requestedAt = allowedPause.isPresent() ? requestedAt : loop.now();
             allowedPause = Optional.of(longestPause);
         } else {
             callOff();
@@ -50,6 +52,11 @@ final class Handover {
     /** The new leaders' first epoch may be slow too, and the two together must not make a write late. */
     boolean expectsALongPause() {
         return allowedPause.isPresent() && checkpoints.timeToSave().compareTo(LONG_PAUSE) > 0;
+    }
+
+    /** How long the scans have stood still for it, without its last checkpoint having begun. */
+    Duration preparingFor() {
+        return allowedPause.isPresent() && pausedAt.isEmpty() ? loop.since(requestedAt) : Duration.ZERO;
     }
 
     boolean isReady() {

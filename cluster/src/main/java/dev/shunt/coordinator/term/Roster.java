@@ -94,6 +94,7 @@ public final class Roster {
     private boolean epochStandsStill;
     private boolean saveStandsStill;
     private boolean saveWasSlow;
+    private boolean handoverStandsStill;
 
     private record Told(long incarnation, long shapeVersion) {}
 
@@ -272,7 +273,7 @@ public final class Roster {
     public boolean shouldGiveUpItsShards(NodeId node) {
         return holdups.holdsUp(node)
                 || rests(node)
-                || (saveWasSlow && isVerySlow(node) && slowIn(node).equals(Optional.of(Resource.DISK)))
+                || holdsUpSaves(node)
                 || (isSlow(node)
                         && (slowFor(node).compareTo(PATIENCE) > 0
                                 || !term.state().generation().leaders().contains(node)));
@@ -280,7 +281,13 @@ public final class Roster {
 
     /** Whether an epoch or a checkpoint stands still for the node, so that its shards must move though all go back to a checkpoint. */
     public boolean stopsTheRest(NodeId node) {
-        return holdups.stops(node) || (saveStandsStill && (isVerySlow(node) || shouldGiveUpItsShards(node)));
+        return holdups.stops(node)
+                || (handoverStandsStill && holdsUpSaves(node))
+                || (saveStandsStill && (isVerySlow(node) || shouldGiveUpItsShards(node)));
+    }
+
+    private boolean holdsUpSaves(NodeId node) {
+        return saveWasSlow && isVerySlow(node) && slowIn(node).equals(Optional.of(Resource.DISK));
     }
 
     public boolean standsStill() {
@@ -325,6 +332,11 @@ public final class Roster {
         saveStandsStill = running.compareTo(LONGEST_SAVE) >= 0;
     }
 
+    /** All backfills wait while a handover saves what they have scanned, which a failing disk may take long to do. */
+    public void handoverHasTaken(Duration time) {
+        handoverStandsStill = time.compareTo(LONGEST_SAVE) >= 0;
+    }
+
     /** Call it before the log has the new generation. */
     public void generationStarts(List<NodeId> leaders) {
         var relieved = new TreeSet<>(term.state().generation().leaders());
@@ -332,6 +344,7 @@ public final class Roster {
         holdups.generationStarts(relieved, this::isSlow, term.loop().now());
         epochStandsStill = false;
         saveStandsStill = false;
+        handoverStandsStill = false;
     }
 
     private EpochTimes timesOf(Duration took, Map<NodeId, Optional<EpochWork>> work, boolean isUsual) {
