@@ -70,3 +70,5 @@ With four processes on crowded cores, one of them with a third of the threads, f
 - Only a shard's two followers can help, and a node has about four partners. Two slow machines in one set share them.
 - The leader still sorts and writes all its shards' rows, and rows that would have stayed on their shard now cross the network.
 - A pass that [cannot be cut](cheaper-passes.md#differences-in-pieces) stays with its leader.
+
+Followers now [help before their own pieces have run out](waits-between-stages.md).
