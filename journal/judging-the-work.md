@@ -24,7 +24,11 @@ Deleted: the 10 s of patience with a handover, the rule that a processor or link
 | Blame a share of a quarter of the median node's, however large; or any busy node whose disk fails a canary | Robbed machines have shown a share of a sixth, and their disks stall. The one with hot keys would have lost its shards |
 | Count a cold leader as stuck if it computes for under 1% of the time | It took shards from followers that had just had to take over. The disk's canary must now agree |
 
-The figures are from the simulation. It ran once on real processes, three on three crowded cores under `parcels`: a node that was stopped nine tenths of the time lost its shards after 4 s, and got them back by a handover 14 s after it was well. Nothing else moved. It has not run on forty machines.
+The figures are from the simulation. It ran once on real processes, three on three crowded cores under `parcels`: a node that was stopped nine tenths of the time lost its shards after 4 s, and got them back by a handover 14 s after it was well. Nothing else moved.
+
+**A cascade on forty machines.** With all disks capped, one node died. A minute later its third copies pushed leaders' pages out, and an epoch stood still for one of them. Its shards went to colder followers, and two more nodes were blamed within a minute,
+with no canary against any. The lag reached 29 s. We had excused only the node that was taking over. Now no leader's waits for its disk count while a member is down, a replica is being made, any node is taking over, or for 4 minutes after another's rest.
+A disk that has stopped is still found, by its canary. The price is that a disk which is slow only to read goes unnoticed for as long as a member is down.
 
 **Cost.** A node that is slow, but not so slow that epochs stand still, now holds them up for some seconds longer: 400 ms on a link cost a lag of up to 6.8 s until its shards had moved.
 

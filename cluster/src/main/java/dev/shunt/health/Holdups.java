@@ -117,6 +117,13 @@ public final class Holdups {
         return rests(node, now) && rests.get(node).onlyAtWork;
     }
 
+    /** If a second node then waits for its disk, it is likely the move that has made it cold, and another would do the same to a third. */
+    public boolean hasLatelyRelievedAnother(NodeId node, Duration now) {
+        return rests.entrySet().stream()
+                .anyMatch(rest -> !rest.getKey().equals(node)
+                        && now.minus(rest.getValue().until).compareTo(AFTER_RELAPSES.first()) < 0);
+    }
+
     /** @param relieved the last generation's leaders that are none in this one */
     public void generationStarts(Collection<NodeId> relieved, Predicate<NodeId> isSlow, Duration now) {
         rests.values().removeIf(rest -> now.minus(rest.until).compareTo(AFTER_RELAPSES.longest()) > 0);

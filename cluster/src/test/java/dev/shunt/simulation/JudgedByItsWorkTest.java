@@ -63,6 +63,32 @@ class JudgedByItsWorkTest {
         assertThat(cluster.audits.writes().longestUnseen()).isLessThan(ofSeconds(6));
     }
 
+    /** On forty machines, copies for a lost node made one leader cold, and each that took its shards in turn. */
+    @Test
+    void butNotWhileANodeIsLostAsAnyOtherWouldBeColder() {
+        cluster.crash(anotherLeader());
+        world.runFor(ofSeconds(10));
+        long since = cluster.state().generation().number();
+
+        itsWork = new SimulatedWork.Charge(ofMillis(200), 0.05);
+        world.runFor(ofSeconds(30));
+
+        assertThat(cluster.state().generation().number()).isEqualTo(since);
+    }
+
+    @Test
+    void norJustAfterAnotherHasLostItsOwn() {
+        itsWork = new SimulatedWork.Charge(ofMillis(100), 0.05);
+        world.runUntil("the handover", ofSeconds(20), () -> !leads());
+        NodeId second = anotherLeader();
+
+        cluster.network.chargeEachNodeWork(
+                (node, _) -> node.equals(second) ? new SimulatedWork.Charge(ofMillis(200), 0.05) : USUAL);
+        world.runFor(ofSeconds(25));
+
+        assertThat(cluster.state().generation().leaders()).contains(second);
+    }
+
     /** Hot keys would move with their shards. And a machine that neighbours rob is still worth more than none. */
     @ParameterizedTest
     @CsvSource({"4000, 1", "1500, 0.5", "700, 0.3", "300, 0.17"})
@@ -115,6 +141,14 @@ class JudgedByItsWorkTest {
 
         world.runUntil("a third", ofMinutes(2), this::leads);
         assertThat(replays.count()).isZero();
+    }
+
+    private NodeId anotherLeader() {
+        NodeId coordinator = cluster.log.leader().orElseThrow();
+        return cluster.state().generation().leaders().stream()
+                .filter(node -> !node.equals(victim) && !node.equals(coordinator))
+                .findFirst()
+                .orElseThrow();
     }
 
     private boolean leads() {

@@ -348,13 +348,15 @@ public final class Roster {
     }
 
     private EpochTimes timesOf(Duration took, Map<NodeId, Optional<EpochWork>> work, boolean isUsual) {
+        boolean allMayBeCold = !isUsual || isBeingRepaired();
+        Duration now = term.loop().now();
         var leaders = new TreeMap<NodeId, EpochTimes.Leader>();
         work.forEach((node, own) -> leaders.put(
                 node,
                 new EpochTimes.Leader(
                         own.map(EpochWork::busy).orElse(Duration.ZERO),
                         own.map(EpochWork::processor).orElse(Duration.ZERO),
-                        !isUsual || isTakingOver(node) || disksOnTrial.contains(node))));
+                        allMayBeCold || disksOnTrial.contains(node) || holdups.hasLatelyRelievedAnother(node, now))));
         return new EpochTimes(took, leaders);
     }
 
@@ -497,6 +499,15 @@ public final class Roster {
                 .mapToDouble(report -> report.pressure().unsaved())
                 .max()
                 .orElse(0);
+    }
+
+    /** Copies and takeovers take the disks and caches of sound nodes, and a shard that moved would only add to them. */
+    private boolean isBeingRepaired() {
+        return anyIsTakingOver()
+                || !up.keySet().containsAll(term.shape().staying())
+                || term.shape().shards().stream()
+                        .anyMatch(shard ->
+                                term.state().placement().of(shard).stream().anyMatch(node -> !hasFilesOf(node, shard)));
     }
 
     /** Whether the node leads shards that it had to take cold, and is still bringing them into memory. */
