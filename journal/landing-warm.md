@@ -37,6 +37,15 @@ One run each, on a busy machine. The age of the checkpoint varies, and is worth 
 A process that is killed is noticed 3 s sooner: 6.7 to 7.7 s, and 73 to 100%. After a restart of all, the lag is 6.3 to 7.3 s, and writers have 23 to 33% at worst, and all within 40 s.
 Holding writers lost ([the patch](spikes/cold-price-holds-writers.patch)): a checkpoint takes a second or two whatever the rate, and the price must assume a slow disk, since a test shows only its burst.
 
+## On forty machines
+At 60,000 changes a second, a reboot on a capped disk gave a lag of 2.3 s at the full rate. With all disks capped, one machine's death gave 10.0 s and 45% of the rate.
+**A minute later the third copies began, and the lag rose to 29 s.** Four nodes each served two or three at 75 to 190 MB/s through their caches, and the receivers wrote 50 to 90 MB/s. Leaders then read at random, one was called slow, and its takers after it.
+The copies' pace began only once epochs were late, and only at the receiver. The simulation has no such cost of a copy.
+
+Now the source of a whole copy reads without read-ahead, and drops what it had to fetch. While it leads shards under traffic, it takes 32 MB/s of its disk for all such copies together.
+A receiver that leads drops what it has flushed, and keeps to its pace whenever its lookups have missed in the last 10 s. A leader reads further shards at 32 MB/s.
+So three copies of 1.1 GB from one cold source take 100 s. That holds for a second copy too, as the source cannot tell them apart. Which shards are due to a node can still change several times in a few seconds.
+
 ## What cannot be met
 **A lost zone in a large change, with such disks on all machines: 16 to 17 s** in the simulation. Each disk gets two cold shards, and memory has no room for standbys beside two copies of the graph.
 A write may be a second old, the loss takes 3.8 s to notice, and the last checkpoint lacks at least 3 s of writes. Those are 18,000 lookups in 15,600 stretches of 40 kB, or 5.2 s, and barriers add 0.5 s.
@@ -54,4 +63,4 @@ After a restart of all, four cold shards need four disks' worth of reads. So wri
 | Keep the counts through a restart | Reading around finds the used files by itself, and the order follows within a second |
 
 **Cost.** Founding sets are 36 for 33 on three hosts. A cluster keeps its old sets. Every 5 s a follower makes a call for each shard, and samples each used file with `mincore`, which was not timed. Nodes on one machine each take its memory for their own.
-Use is counted by file, so a busy range of a large file is not singled out. None of this has run on forty machines. Standbys and the choice of takers need feature level 7.
+Use is counted by file, so a busy range of a large file is not singled out. Standbys and the choice of takers need feature level 7.

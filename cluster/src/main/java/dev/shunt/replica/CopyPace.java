@@ -5,7 +5,7 @@ import dev.shunt.work.Credits;
 import java.util.function.BooleanSupplier;
 
 /**
- * Slows a node's whole third copies while epochs are late. Most of a copy's cost falls on the transport, the kernel and the source's disk,
+ * Slows a node's whole third copies while epochs are late, or read from the disk. Most of a copy's cost falls on the transport, the kernel and the source's disk,
  * where {@link Credits} do not see it, so this counts bytes. A replica that only catches up is never slowed, as it must outrun the
  * checkpoints. Safe from any thread. See journal/credits.md.
  */

@@ -67,7 +67,18 @@ final class DiskCache implements ShardCache {
 
     @Override
     public CompletableFuture<Boolean> prepare(Set<ShardId> shards, Set<ShardId> sharing) {
-        return reading(isOver -> read(new CacheWarmer(_ -> !isOver.getAsBoolean()), shards, sharing, () -> {}));
+        RateLimiter pace = RateLimiter.create(STANDBY_BYTES_A_SECOND);
+        boolean besideOthers = !shards.containsAll(sharing);
+        return reading(isOver -> read(
+                new CacheWarmer(bytes -> {
+                    if (besideOthers && ColdReads.OF_NODE.leadersAreAtWork()) {
+                        pace.acquire(bytes);
+                    }
+                    return !isOver.getAsBoolean();
+                }),
+                shards,
+                sharing,
+                () -> {}));
     }
 
     @Override

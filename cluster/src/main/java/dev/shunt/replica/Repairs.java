@@ -18,6 +18,7 @@ import dev.shunt.trace.files.RunFile;
 import dev.shunt.transport.Endpoint;
 import dev.shunt.transport.Transport;
 import dev.shunt.work.Credits;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,6 +26,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,7 +50,7 @@ final class Repairs {
     private final Downloader downloader;
     private final CopyPace pace = new CopyPace(
             Runtime.getRuntime().availableProcessors(),
-            () -> Credits.OF_NODE.areEpochsLate() || ColdReads.OF_NODE.areUnderWay());
+            () -> Credits.OF_NODE.areEpochsLate() || ColdReads.OF_NODE.leadersUseTheDisk());
     private volatile boolean gentle;
 
     Repairs(
@@ -98,9 +100,12 @@ final class Repairs {
                     repair.copy(
                             offered.manifests(),
                             offered.installed(),
-                            file -> RoomForCopies.within(
-                                    promised,
-                                    givingWay(shard, offered.whole(), downloader.source(source, offer, file))));
+                            file -> sparingTheCache(
+                                    offered.whole(),
+                                    RoomForCopies.within(
+                                            promised,
+                                            givingWay(
+                                                    shard, offered.whole(), downloader.source(source, offer, file)))));
                 } catch (ReserveReachedException _) {
                     replica.files().ifPresent(files -> files.deleteUnnamed(onlyForThis));
                     throw noRoomFor(shard, offer);
@@ -110,6 +115,21 @@ final class Repairs {
                 return null;
             }
         });
+    }
+
+    /** A whole replica would push as much of the leaders' pages out of memory. */
+    private static ReplicaFiles.Source sparingTheCache(boolean whole, ReplicaFiles.Source download) {
+        return new ReplicaFiles.Source() {
+            @Override
+            public void copyTo(Consumer<byte[]> pieces) throws IOException, InterruptedException {
+                download.copyTo(pieces);
+            }
+
+            @Override
+            public boolean sparesTheCache() {
+                return whole && ColdReads.OF_NODE.leadersAreAtWork();
+            }
+        };
     }
 
     /** While it waits it asks for no further chunk, which spares the source, the link and the disk too. */
@@ -140,6 +160,8 @@ final class Repairs {
         boolean admitted = !whole || limits.startSending(offer);
         if (!admitted) {
             server.withdraw(offer.id());
+        } else if (whole) {
+            server.markWhole(offer.id());
         }
         return new Offered(
                 admitted ? Optional.of(offer) : Optional.empty(),

@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicLong;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -89,6 +90,23 @@ class CacheWarmerTest {
         assertThat(CacheWarmer.missingBytes(file)).isEqualTo(MIB - (44 << 10));
         assertThat(files.lookups()).isEqualTo(Map.of("file", 2L));
         files.close();
+    }
+
+    @Test
+    void aWholeCopyLeavesTheCacheAsItWas() throws IOException {
+        UsedFile file = uncached("file", 32 * MIB, 0);
+        warmer.read(() -> CacheWarmer.within(MIB, List.of(file)));
+        var files = new DiskFolder(folder);
+        var fromTheDisk = new AtomicLong();
+
+        for (long offset = 0; offset < 4 * MIB; offset += MIB / 2) {
+            assertThat(files.readInPassing("file", offset, (int) MIB / 2, fromTheDisk::addAndGet))
+                    .hasSize((int) MIB / 2);
+        }
+
+        assertThat(fromTheDisk).hasValue(3 * MIB);
+        // The system may keep a few pages that it has only just added.
+        assertThat(CacheWarmer.missingBytes(file)).isBetween(30 * MIB, 31 * MIB);
     }
 
     @Test

@@ -1,9 +1,11 @@
 package dev.shunt.replica.files;
 
+import com.google.common.util.concurrent.RateLimiter;
 import dev.shunt.storage.checkpoint.Pin;
 import dev.shunt.storage.checkpoint.ReplicaFiles;
 import dev.shunt.topology.NodeId;
 import dev.shunt.trace.files.CheckedFiles;
+import dev.shunt.trace.files.ColdReads;
 import dev.shunt.trace.files.Folder;
 import dev.shunt.trace.files.NewFile;
 import dev.shunt.trace.files.RunFile;
@@ -29,6 +31,10 @@ public final class FileServer {
     /** An offer that nobody has read for so long was made to a node that has since failed. */
     private static final Duration LEASE = Duration.ofSeconds(60);
 
+    /** From the disk, for all whole copies together: a quarter of an ordinary cloud disk. */
+    private static final int WHOLE_COPY_BYTES_A_SECOND = 32 << 20;
+
+    private final RateLimiter wholeCopies = RateLimiter.create(WHOLE_COPY_BYTES_A_SECOND);
     private final Map<Long, Offered> offers = new ConcurrentHashMap<>();
     private final Map<NodeId, Long> lastReadNanos = new ConcurrentHashMap<>();
 
@@ -62,6 +68,17 @@ public final class FileServer {
         return new Offer(id, List.copyOf(files));
     }
 
+    /** The offer is of most of a replica, so its reading must leave the memory and most of the disk to this node's leaders. */
+    public void markWhole(long offer) {
+        offered(offer).isWhole = true;
+    }
+
+    private void awaitTheDisk(int bytes) {
+        if (ColdReads.OF_NODE.leadersAreAtWork()) {
+            wholeCopies.acquire(bytes);
+        }
+    }
+
     public void withdraw(long offer) {
         Offered offered = offers.remove(offer);
         if (offered != null) {
@@ -91,7 +108,9 @@ public final class FileServer {
         Folder folder = replica.checked().folder();
         byte[] bytes;
         try {
-            bytes = folder.read(read.file().name(), read.offset(), read.length());
+            bytes = offered(read.offer()).isWhole
+                    ? folder.readInPassing(read.file().name(), read.offset(), read.length(), this::awaitTheDisk)
+                    : folder.read(read.file().name(), read.offset(), read.length());
         } catch (IOException e) {
             if (!read.remains()) {
                 replica.verify(read.file());
@@ -125,6 +144,7 @@ public final class FileServer {
     private static final class Offered {
         final ReplicaFiles replica;
         final Pin pin;
+        volatile boolean isWhole;
         volatile long lastReadNanos = System.nanoTime();
 
         Offered(ReplicaFiles replica, Collection<RunFile> files) {

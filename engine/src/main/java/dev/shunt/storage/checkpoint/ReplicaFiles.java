@@ -71,6 +71,11 @@ public final class ReplicaFiles {
     /** Gives all the bytes of a file, in order. It is not trusted. */
     public interface Source {
         void copyTo(Consumer<byte[]> pieces) throws IOException, InterruptedException;
+
+        /** Whether the pieces so far should leave the memory once they are flushed. */
+        default boolean sparesTheCache() {
+            return false;
+        }
     }
 
     /** Changes no file. It reads the files that are only staged, and checks the lengths of the others. */
@@ -247,7 +252,12 @@ public final class ReplicaFiles {
      */
     public void receive(RunFile file, Source source) throws IOException, InterruptedException {
         try (var draft = new Draft(file.name())) {
-            source.copyTo(draft::append);
+            source.copyTo(piece -> {
+                draft.append(piece);
+                if (source.sparesTheCache()) {
+                    folder.dropFromCache(draft.name);
+                }
+            });
             if (!draft.isCopyOf(file)) {
                 throw new WorkFailure.DamagedFile(file.name(), "its copy fails its checksum");
             }

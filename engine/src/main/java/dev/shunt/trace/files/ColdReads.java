@@ -15,6 +15,9 @@ public final class ColdReads {
     /** After so long without a miss, lookups that are running are taken to find all in memory. */
     private static final Duration LONGEST_BATCH = Duration.ofMillis(400);
 
+    /** Longer than a slow epoch, so that a copy does not speed up while that waits for another node. */
+    private static final Duration LATELY = Duration.ofSeconds(10);
+
     public static final ColdReads OF_NODE = new ColdReads();
 
     /** It ends when it is closed, once. */
@@ -27,6 +30,27 @@ public final class ColdReads {
     private final AtomicInteger batches = new AtomicInteger();
     private final AtomicLong bytes = new AtomicLong();
     private volatile long waitedAt = System.nanoTime() - LONGEST_BATCH.toNanos();
+
+    private volatile long lookedUpAt = System.nanoTime() - LATELY.toNanos();
+    private volatile long missedAt = lookedUpAt;
+
+    void manyWereLookedUp() {
+        lookedUpAt = System.nanoTime();
+    }
+
+    void lookupsMissed() {
+        missedAt = System.nanoTime();
+    }
+
+    /** Whether this node has lately looked up many rows in files, cached or not. */
+    public boolean leadersAreAtWork() {
+        return System.nanoTime() - lookedUpAt < LATELY.toNanos();
+    }
+
+    /** Whether they need the disk too. */
+    public boolean leadersUseTheDisk() {
+        return areUnderWay() || (leadersAreAtWork() && System.nanoTime() - missedAt < LATELY.toNanos());
+    }
 
     Period begin() {
         periods.incrementAndGet();

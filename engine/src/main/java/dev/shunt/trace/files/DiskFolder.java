@@ -16,6 +16,7 @@ import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -130,6 +131,27 @@ public final class DiskFolder implements Folder {
     public boolean isCold(String name) {
         MappedFile file = open.get(name);
         return file != null && file.isCold();
+    }
+
+    @Override
+    public byte[] readInPassing(String name, long offset, int length, IntConsumer beforeTheDisk) throws IOException {
+        Path file = path().resolve(name);
+        try (var cached = new CachedFile(file)) {
+            int missing = offset + length > cached.size() ? 0 : (int) cached.missingBytes(offset, length);
+            if (missing == 0) {
+                return read(name, offset, length);
+            }
+            beforeTheDisk.accept(missing);
+            cached.bringIn(offset, length);
+            byte[] bytes = read(name, offset, length);
+            Mappings.dropFromCache(file, offset, length);
+            return bytes;
+        }
+    }
+
+    @Override
+    public void dropFromCache(String name) {
+        Mappings.dropFromCache(path.resolve(name), 0, 0);
     }
 
     @Override

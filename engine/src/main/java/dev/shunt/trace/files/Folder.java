@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.Map;
 import java.util.SortedSet;
+import java.util.function.IntConsumer;
 
 /**
  * The files of one replica. A power cut may undo whatever was not flushed: a file's bytes until {@link Output#sync}, and the making,
@@ -53,6 +54,18 @@ public interface Folder {
     default boolean isCold(String name) {
         return false;
     }
+
+    /**
+     * Like {@link #read}, for a copy of a whole replica, which would else push the leaders' pages out of memory. The offset is a page's.
+     *
+     * @param beforeTheDisk is told the bytes that are not in memory, and may wait
+     */
+    default byte[] readInPassing(String name, long offset, int length, IntConsumer beforeTheDisk) throws IOException {
+        return read(name, offset, length);
+    }
+
+    /** Lets the memory go that holds the flushed part of a file, if there is one. */
+    default void dropFromCache(String name) {}
 
     /** Until the result is closed, a block that has to come from the disk brings its neighbours along. */
     default ColdReads.Period readAround() {

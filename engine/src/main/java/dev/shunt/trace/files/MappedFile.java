@@ -35,6 +35,7 @@ final class MappedFile {
     /** For each thread. It keeps a disk busy, and a flush of the log has little to wait behind. */
     private static final int AROUND_AT_ONCE = 8;
 
+    private static final int MANY_LOOKUPS = 256;
     private static final int SECTOR_BYTES = 512;
 
     private final MemorySegment bytes;
@@ -124,6 +125,9 @@ final class MappedFile {
         for (int part = 0; part < count; part++) {
             shortParts += lengths[part] > LONG_PART_BYTES ? 0 : 1;
         }
+        if (lookups % MANY_LOOKUPS + shortParts >= MANY_LOOKUPS) {
+            ColdReads.OF_NODE.manyWereLookedUp();
+        }
         lookups += shortParts;
         if (readsAround.getAsBoolean()) {
             ColdReads.OF_NODE.lookupsBegin();
@@ -151,6 +155,7 @@ final class MappedFile {
         boolean slow = System.nanoTime() - start > SLOW_NANOS + SLOW_NANOS_PER_BLOCK * count;
         if ((slow || asked) && newSectors() != 0) {
             coldCalls = COLD_CALLS;
+            ColdReads.OF_NODE.lookupsMissed();
         } else if (coldCalls > 0) {
             coldCalls--;
         }

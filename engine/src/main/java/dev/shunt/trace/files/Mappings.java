@@ -16,6 +16,7 @@ import java.nio.charset.Charset;
 import java.nio.file.FileSystemException;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Optional;
 
 /**
  * Maps files through the C library. The JDK unmaps a file only after a handshake with every thread, which takes milliseconds and throws
@@ -29,6 +30,7 @@ final class Mappings {
     private static final int SHARED = 1;
     private static final int RANDOM = 1;
     private static final int WILL_NEED = 3;
+    private static final int DONT_NEED = 4;
     private static final int NO_SUCH_FILE = 2;
     private static final int THIS_THREAD = 1;
 
@@ -58,6 +60,15 @@ final class Mappings {
             function("madvise", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT));
     private static final MethodHandle IN_CORE =
             function("mincore", FunctionDescriptor.of(JAVA_INT, JAVA_LONG, JAVA_LONG, ADDRESS));
+
+    /** Not every system has it. */
+    private static final Optional<MethodHandle> ADVISE_FILE = Linker.nativeLinker()
+            .defaultLookup()
+            .find("posix_fadvise")
+            .map(address -> Linker.nativeLinker()
+                    .downcallHandle(
+                            address, FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, JAVA_LONG, JAVA_INT)));
+
     private static final MethodHandle USAGE = function("getrusage", FunctionDescriptor.of(JAVA_INT, JAVA_INT, ADDRESS));
     private static final MethodHandle PAGE_SIZE = function("getpagesize", FunctionDescriptor.of(JAVA_INT));
     private static final MethodHandle DESCRIBE = function("strerror", FunctionDescriptor.of(ADDRESS, JAVA_INT));
@@ -105,6 +116,21 @@ final class Mappings {
             long page = next;
             call(() -> (int) ADVISE.invokeExact(page, Math.min(end - page, MOST_ADVISED_BYTES), WILL_NEED));
         }
+    }
+
+    /** Drops such pages from the system's cache as are flushed, and that nobody has touched through a mapping. It never fails. */
+    static void dropFromCache(Path path, long offset, long length) {
+        ADVISE_FILE.ifPresent(advise -> {
+            try (var arena = Arena.ofConfined()) {
+                MemorySegment state = arena.allocate(STATE);
+                MemorySegment name = arena.allocateFrom(JAVA_BYTE, (path + "\0").getBytes(OF_PATHS));
+                int file = (int) call(() -> (int) OPEN.invokeExact(state, name, READ_ONLY));
+                if (file != -1) {
+                    call(() -> (int) advise.invokeExact(file, offset, length, DONT_NEED));
+                    call(() -> (int) CLOSE.invokeExact(file));
+                }
+            }
+        });
     }
 
     /** Those of some mapped bytes, from the start of a page, that are not in memory. All, if the system does not tell. */
