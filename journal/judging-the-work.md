@@ -29,6 +29,7 @@ The figures are from the simulation. It ran once on real processes, three on thr
 **A cascade on forty machines.** With all disks capped, one node died. A minute later its third copies pushed leaders' pages out, and an epoch stood still for one of them. Its shards went to colder followers, and two more nodes were blamed within a minute,
 with no canary against any. The lag reached 29 s. We had excused only the node that was taking over. Now no leader's waits for its disk count while a member is down, a replica is being made, any node is taking over, or for 4 minutes after another's rest.
 A disk that has stopped is still found, by its canary. The price is that a disk which is slow only to read goes unnoticed for as long as a member is down.
+With this and the change to whole copies, the same fault on the same machines gave a lag of 3.5 s at the full rate. What each of the two gains by itself was not measured.
 
 **Cost.** A node that is slow, but not so slow that epochs stand still, now holds them up for some seconds longer: 400 ms on a link cost a lag of up to 6.8 s until its shards had moved.
 

@@ -6,7 +6,7 @@
 
 **Cause.** The write window took all of the busiest node's time for the cost of the rows, with its stalls and its waits beside a backfill. [A false alarm](judged-by-a-small-test.md) also sent all shards back to a checkpoint in the writers' first seconds.
 
-**Fix.** [`LastingWork`](../write-window.md#stalls-and-backfills), and no move for a canary alone. It is partly fixed: writers still start slowly while all is cold, and are still held if one node's epochs take over 2 s. It has not run on real machines.
+**Fix.** [`LastingWork`](../write-window.md#stalls-and-backfills), and no move for a canary alone. It is partly fixed: writers still start slowly while all is cold, and are still held if one node's epochs take over 2 s. The figures are from the simulation.
 
 **Test.** `FortyMachinesTest.writersHoldTheirRateOnMachinesThatAreRobbedAndStall`.
 
