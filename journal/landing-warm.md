@@ -44,7 +44,8 @@ The copies' pace began only once epochs were late, and only at the receiver. The
 
 Now the source of a whole copy reads without read-ahead, and drops what it had to fetch. While it leads shards under traffic, it takes 32 MB/s of its disk for all such copies together.
 A receiver that leads drops what it has flushed, and keeps to its pace whenever its lookups have missed in the last 10 s. A leader reads further shards at 32 MB/s.
-So three copies of 1.1 GB from one cold source take 100 s. That holds for a second copy too, as the source cannot tell them apart. Which shards are due to a node can still change several times in a few seconds.
+With that, and a change to how cold takers are judged, the same fault gave 3.5 s at the full rate, in one run. The two were not measured apart.
+Three copies of 1.1 GB from one cold source should take 100 s. That holds for a second copy too, as the source cannot tell them apart. Which shards are due to a node can still change several times in a few seconds.
 
 ## What cannot be met
 **A lost zone in a large change, with such disks on all machines: 16 to 17 s** in the simulation. Each disk gets two cold shards, and memory has no room for standbys beside two copies of the graph.
