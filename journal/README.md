@@ -46,6 +46,8 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A node leads only when it is ready](leading-when-ready.md)
 - [One account of a node's disk](one-account-of-the-disk.md)
 - [One deadline for a write](one-deadline.md)
+- [A failover lands warm](landing-warm.md)
+- [A leader is judged by its work](judging-the-work.md)
 - [Aborting an epoch](aborting-an-epoch.md)
 - [Live stores that are behind](behind.md)
 - [A migration catches up after a heavy write](catching-up-after-a-heavy-write.md)
@@ -86,6 +88,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [A third graph's edits, and testing each premise](edits-and-premises.md)
 - [Where the time goes on one machine](where-the-time-goes-on-one-machine.md)
 - [A short stage should not last an epoch of writes](short-stages.md)
+- [The waits of a migration on uneven machines](waits-between-stages.md)
 - [What a plan shows, and who works it out](showing-a-plan.md)
 - [Joins that move no facts](lookups.md)
 - [An edit should cost what it touches](what-an-edit-reaches.md)
@@ -141,10 +144,12 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Indexes](indexes.md)
 - [Outputs: positions that no replay can move, and a difference that needs no old version](outputs.md)
 - [What a change writes, and what the log waits for](bytes-written.md)
+- [The bytes of a backfill: written twice, and no more](bytes-of-a-backfill.md)
 - [Estimates against outcomes](estimates-against-outcomes.md)
 - [Upkeep is priced against what it replaces (Q1, ST1)](upkeep-against-what-it-replaces.md)
 - [Fewer passes in a migration](fewer-passes.md)
 - [Cheaper passes through lookups](cheaper-passes.md)
+- [What the passes of a snowflake must read](passes-of-a-snowflake.md)
 - [A patch starts from the rows that differ](patches-from-what-differs.md)
 - [A new column is written beside the runs that lack it](further-columns.md)
 - [Grants](grants.md)
@@ -160,6 +165,7 @@ The rest are by subject. An entry that later work has overtaken says so under it
 - [Groups before lookups](groups-before-lookups.md)
 - [Row numbers, reversed windows and keys of sessions on a stack](more-on-a-stack.md)
 - [What a graph of events that we had not seen paid for](an-unseen-graph-of-events.md)
+- [A graph as dbt lays it out](a-graph-as-dbt-lays-it-out.md)
 - [Joins on a range, and to the latest row](range-joins.md)
 - [A key for UNION ALL](union-keys.md)
 

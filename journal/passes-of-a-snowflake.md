@@ -4,7 +4,7 @@
 On forty machines the backfills of `parcels`' 12 changes took 6,415 core-seconds, of which change 11 took 2,900. The [least work](counting-rows.md#the-least-work) is about half.
 So we listed each scan with its rows and its processor time, to find the passes that need not be made.
 
-**The aim of a half was missed by far.** The steps below save 4% of the changes' core-seconds on a quiet machine, and 8% in `BackfillBenchmark`. They were not run on forty machines.
+**The aim of a half was missed by far.** The steps below save 4% of the changes' core-seconds on a quiet machine, and 8% in `BackfillBenchmark`. On forty machines the core-seconds fell by 2.5%, with all else.
 
 ## Change 11, pass by pass
 `BackfillBenchmark` at 8M rows on five shards, second round, on a busy machine. It has 0.97M parcels and 0.49M orders. A scan's rows leave out the copies that it loads.

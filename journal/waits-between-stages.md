@@ -4,7 +4,7 @@
 On forty machines at `2a98fe00` the 12 changes of `parcels` took 159 s. Half of the machines had scanned after 66 s, 90% after 96.5 and all after 111.5. Estimates took 9.2 s, of which change 11 had 5.4.
 The stages lasted 127 s. The mean node's threads were busy with them for 79 s, which is the limit for any way of spreading that work.
 
-**Nothing below has run on forty machines, or was timed on a quiet one.** The figures are from a simulation, from counts, or from three nodes on four crowded cores.
+**Nothing below was timed by itself on real machines;** [forty](where-the-time-goes.md#07-against-06-on-one-set-of-machines) ran the sum of all. The figures are from a simulation, from counts, or from three nodes on four crowded cores.
 
 ## Followers help before their own pieces have run out
 A leader sorts and writes all its shards' rows, whoever scans them. That is over a fifth of a backfill. By the profile, a machine that loses 45% of its time has 0.7 cores left for backfills, where a sound one has 2.3.
@@ -48,7 +48,7 @@ Change 11's patch got a glance, a closer look that counted keys and ran the mode
 |---|--:|--:|--:|
 | Before | 1.9 | 8.5 | 2.2 |
 
-So two thirds of that estimate go, which would be about 3.5 s on forty machines. The new time was not measured. `SecondCopyTest` counts the surveys.
+So two thirds of that estimate go, which would be about 3.5 s on forty machines. It fell from 4.3 s to 1.6. `SecondCopyTest` counts the surveys.
 In one run the glance built ten stores anew and the closer look nine, so the choice rests on fewer rows now, as it always did for changes of under 15 s.
 
 **A second copy without a budget is admitted at a glance,** as before, even if a count of its join's keys could show that it will not fit on the disks. A closer look at it would take most of the gain back.

@@ -112,7 +112,7 @@ The changes took **221 s, with 84% of the rate, and 18% in the worst 10 s.** The
 ## After merges were paced
 Do the changes still hold their rate with large merges held back, and with all else that came after `cf0c0095`? The run has no instruments but the recorder.
 
-[The fifth run](../docs/results/parcels-3B-5eaec788.txt) was at `5eaec788`, with no fault, and took 47 core-hours. Neighbours took 6% of the time, but half of one machine's in changes 11 and 12.
+[The fifth run](results/parcels-3B-5eaec788.txt) was at `5eaec788`, with no fault, and took 47 core-hours. Neighbours took 6% of the time, but half of one machine's in changes 11 and 12.
 
 | The 12 changes | Seconds | |
 |---|--:|---|
@@ -174,7 +174,7 @@ So two more runs had 21 machines, the fewest on which the coordinator leads no s
   With two replicas left, each of that node's shards has only one other place to go. The four returns on forty machines may have been the same. Whether to move shards at all then is open.
 
 ## The release
-Does the released code hold its rate on forty machines, with no fault? [The first run](../docs/results/parcels-3B-0.6-first.txt) was far slower than the fifth. So [a second](../docs/results/parcels-3B-0.6-second.txt), on other machines, asked whether that was the machines or the code.
+Does the released code hold its rate on forty machines, with no fault? [The first run](results/parcels-3B-0.6-first.txt) was far slower than the fifth. So [a second](results/parcels-3B-0.6-second.txt), on other machines, asked whether that was the machines or the code.
 Both were at `b2db6b34`, and took 54 and 53 core-hours.
 
 | The 12 changes | The fifth run | First | Second |
