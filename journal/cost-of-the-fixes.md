@@ -95,3 +95,14 @@ With fewer of the fixes, by the same command. The slower first build and acknowl
 | Steady: p99 of acknowledgements, ms | 43, 48, 44 | 48, 154, 49 |
 | During changes: the same | 74, 65, 74 | 166, 185, 178 |
 | During changes: worst lag, ms | 949, 884, 1,086 | 975, 899, 907 |
+
+## The first fixes of 0.7
+`2a98fe00` against `bfa35823`, alternately, with `--settle 15 --hold 10`, and `mobile-usage` at 10M rows and 20,000 changes a second. All runs held the rate. Only in the third pair was the host quiet, and there no cost shows.
+
+| | 0.6 | `bfa35823` |
+|---|--:|--:|
+| `parcels`, all changes, s | 27.8, 16.1, 14.1 | 19.0, 18.6, 14.2 |
+| Its steady cores | 9.6, 8.5, 7.3 | 8.9, 7.7, 8.4 |
+| `mobile-usage`, all changes, s | 13.8, 17.0, 12.3 | 16.6, 15.7, 12.1 |
+| Its steady cores | 6.1, 6.6, 5.8 | 6.6, 6.8, 5.5 |
+| Processors' waits for their host, s | 688, 288, 4 | 265, 308, 2 |

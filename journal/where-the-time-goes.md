@@ -199,3 +199,50 @@ Only both builds on one set would settle it, and the benchmark needs a new load 
 ## 0.7 against 0.6, on one set of machines
 **The questions.** Do the changes take 110 s, with 95% of the rate in every 10 s, and what of the gain is the code's and not the machines'? And do a reboot, a death, a lost zone, a cold restart and a repricing now keep the 10 s?
 Barriers wait for the slowest of forty, and state exceeds the page cache only at this size, so no smaller cluster would tell. One set of forty machines runs `2a98fe00`, then 0.7, and then the faults on 0.7's state.
+
+It took 161 core-hours. 0.7 was `c312afe1`. Its rows were loaded by a slightly earlier commit, so its nodes were restarted before the first build, and 0.6's were not.
+
+| The 12 changes, s | [0.6](../docs/results/parcels-3B-0.6.txt) | [0.7](../docs/results/parcels-3B-0.7.txt) | How it was counted |
+|---|--:|--:|---|
+| **Took** | **158** | **143** | With 95.4% and 93.8% of the rate in the worst 10 s, so only 0.6's run counts |
+| The limit for the work that they did | 51 | 50 | 5,783 and 5,639 core-seconds, on the 113 cores that the third run's traffic left idle |
+| The limit of these machines | 30 | 30 | As above, for the least rows |
+| Half had scanned; 90%; all | 55.5; 81.5; 121 | 61; 83; 109 | The tail fell from 39.5 s to 26 |
+| Planning; estimates; starts; checkpoints | 1.8; 6.5; 1.5; 5.6 | 2.9; 9.8; 2.5; 1.8 | One estimate, of change 05, took 5.0 s for 0.45 |
+| The first build; its tail | 173; 39.5 | 128; 9 | 8,782 and 7,568 core-seconds |
+
+| 0.7 | Took, s (0.6) | Half | 90% | All | Core-s (0.6) | Backfills | Epochs | Merges, replicas | Transport | JVM | Other | Stolen | Disk | Idle | The last |
+|---|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|--:|---|
+| First build | 124 (168) | 102 | 114.5 | 123.5 | 7,568 (8,782) | 39% | 1% | 7% | 9% | 7% | 19% | 7% | 1% | 11% | No cause shows |
+| 02 | 8.4 (9.9) | 4.5 | 5 | 6 | 272 (353) | 29% | 4% | 6% | 10% | 4% | 25% | 7% | 1% | 15% | |
+| 04 | 4.6 (6.2) | 1.5 | 2.5 | 3 | 148 (176) | 17% | 7% | 4% | 5% | 2% | 16% | 2% | 1% | 45% | 1.7 times the work |
+| 05 | 14.8 (14.1) | 6 | 9 | 12.5 | 672 (588) | 38% | 9% | 3% | 4% | 5% | 13% | 2% | 1% | 25% | 1.3 times |
+| 06 | 15.2 (19.7) | 9 | 11.5 | 14 | 805 (918) | 39% | 8% | 4% | 6% | 4% | 16% | 4% | 0% | 19% | 1.2 times |
+| 08 | 7.9 (11.5) | 4.5 | 6 | 7 | 491 (513) | 46% | 8% | 3% | 4% | 3% | 14% | 3% | 0% | 19% | 1.2 times |
+| 09 | 4.9 (6.2) | 2 | 3.5 | 4 | 236 (225) | 33% | 8% | 3% | 4% | 2% | 15% | 2% | 0% | 33% | |
+| 10 | 5.0 (5.7) | 2 | 3.5 | 5 | 240 (248) | 33% | 7% | 2% | 4% | 3% | 14% | 3% | 0% | 34% | 1.5 times |
+| 11 | 61.3 (66.5) | 31.5 | 42 | 57.5 | 2,686 (2,645) | 35% | 8% | 5% | 6% | 3% | 19% | 5% | 0% | 18% | Nodes 30 and 4, with 1.3 and 1.2 times |
+
+| During 0.7's changes, ms | Median | Slowest 1% |
+|---|--:|--:|
+| From an acknowledgement until it shows | 1,511 | 3,853 |
+| An acknowledgement, from when it was due | 48 | 1,493 |
+| A read by key | 17 | 120 |
+
+**The gain is in the tail and the checkpoints. The work is the same.** With one run each, a tenth is within what two runs of one build may differ by. The first build's quarter is probably not.
+
+### What stands in the way of 110 s
+1. **The tail, 26 s, of which 15.5 are change 11's.** Nodes 30 and 4 each lead five shards and share replicas, so only one sound node could help them, while others were 40% idle. Giving the coordinator's shards to nodes that share no replicas was not tried.
+2. **The work, 5,600 core-seconds.** [Change 11's passes](passes-of-a-snowflake.md) are all needed, and their profile is flat. Six steps gained 4 to 8% on one machine, and little here, where copies are too sparse for a bitmap.
+3. **Backfills still get under two fifths of the machines.** Replicas, transport and "other", which has the tunnels, take 30%. [Each row is still written twice](bytes-of-a-backfill.md), as promise 3 needs each range on three disks.
+4. **Estimates, 10 s.** Change 05 got a closer look, whose model ran for 3.5 s on half a core. Why it got one is not shown. Change 11 passed its bound of disk, with 2,236 MB for 2,224.
+
+### The faults
+[The benchmarks](../docs/benchmarks.md#faults) have the figures. Three things went wrong.
+
+- **A death on capped disks first gave 10.0 s, and then 29 s** once the third copies began. Those pushed leaders' pages out, a leader was blamed for that, and its shards' takers were blamed in turn. Writers had 4 to 75% of their rate for nearly two minutes.
+  [Copies now spare the cache](landing-warm.md), and [no shard moves for a disk during repairs](judging-the-work.md). With both, at `fc4f46f7`, the same fault gave 3.5 s. That try came three minutes after a restart, so its caches held less, and the two fixes were not tried apart.
+- **The zone's return gave 22.7 s, where 0.6 had 3.5 on other machines. It is open.** As the zone came back, placement changed, and most nodes read their due shards again, some at 140 to 320 MB/s. Node 21 then failed a step of its trial, which sent all shards back to a checkpoint.
+  No read was answered for 15 s. Node 15 was losing 66% of its time, and took 26 s to read two shards; it was called slow only after 45 s. That the replay waited for it is likely, and not shown. The late reads were warned.
+  From the zone's loss until two minutes after its return, 21 generations began, most of them for trials. To try: no trial while placement changes or a migration runs, and judge a taker by its processor while it reads.
+- **The repricing's catch-up ended after 30 s,** as one store needed more memory than a node has for it. Seven views were set aside, and all shards went back to a checkpoint. So no catch-up by the difference has yet ended whole at this size.

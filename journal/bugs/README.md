@@ -7,7 +7,7 @@ IDs such as T1 and K13 are those of the reports on `2a98fe00`. IDs that begin wi
 ### Lost data and wrong answers
 | Bugs | State | Test that is expected to fail |
 |---|---|---|
-| V2 | [While an upgrade is unfinished or held,](test-of-the-first-fixes-of-0.7.md) a write still acts on a stopped source's table | None |
+| A part of V2 | [While an upgrade is unfinished or held,](test-of-the-first-fixes-of-0.7.md) a query, and so an audit, is not warned of a stopped source. Writes are mended | None |
 | W4 | [An Avro column becomes NULL](test-of-the-fixes-of-avro-and-tables.md) if its producer goes back to an earlier schema, or just after the upgrade | For the second |
 | K7 | [A row whose change was rejected](../whole-and-current.md) passes for current | Yes |
 | The edits of followed tables | [The swap does not wait for the reading,](../edits-of-a-followed-table.md) as it should. Reads warn meanwhile | None |
@@ -22,11 +22,13 @@ IDs such as T1 and K13 are those of the reports on `2a98fe00`. IDs that begin wi
 ### The rest
 | Bugs | State |
 |---|---|
-| L3, K46, K50, F4 | [In part.](each-try-had-its-own-limit.md) **L3's probe still fails:** 11 to 15 s, from 22 to 25, with up to half of the machine's time stolen |
-| Z2, K39, K66 | In part: [large shards, and a leader whose disk turns slow](cold-node-stops-all.md); [a rare key](backfill-fills-the-disk.md) |
-| Y2; W6; a part of R6 | [A stale replica can fill a small disk.](returning-node-without-room.md) Two reverts are refused, of which W6 is a regression that we keep for now |
-| A1 to A4 | [New, and not tried](found-at-the-start-of-0.7.md). A4 is a stale read with no warning, which the promise check excuses |
-| E2 to E6, H1 to H3, L4 to L7, L9 to L11, Z4, Z5, F2, F3, F6, F8, F9; K32 to K80 unless named here | Not tried yet |
+| A zone's return | **New, and probably a regression of the trials:** [a lag of 22.7 s on forty machines](../where-the-time-goes.md#the-faults). No test |
+| L3, K46, K50 | [In part.](each-try-had-its-own-limit.md) L3's probe passes, with 7.4 s where 5 are asked |
+| F4, K53; K45, K51 | In part: [the choice comes first](catch-up-thrown-away.md), but on forty machines the catch-up ran out of memory; [three cases still give `55000`](no-point-to-freeze.md); [views that a migration uses](parts-shrank-in-vain.md) |
+| F2, K37; F8, K36; K42; K66 | In part: [a lost zone on capped disks](failover-lands-cold.md), and writers' 32%; [the slow start](writers-held-by-one-machine.md); [a full link](judged-by-a-small-test.md); [a rare key](backfill-fills-the-disk.md) |
+| W6; a part of R6 | Two reverts are refused, of which W6 is a regression that we keep for now |
+| A1 to A3 | [Not tried](found-at-the-start-of-0.7.md) |
+| E2 to E6, H1, H2, L5 to L7, L9, Z4, Z5, F6, F9; K32 to K80 unless named here | Not tried yet |
 
 **Many open bugs have no test that is expected to fail;** the known issues say which.
 
@@ -43,8 +45,11 @@ IDs such as T1 and K13 are those of the reports on `2a98fe00`. IDs that begin wi
 | A source's copies | [X1](slot-moved-during-a-copy.md); [C4, C16](nullable-key-at-the-origin.md); [C9](zero-date-without-schemas.md); [C17](copy-ended-by-a-clock.md) |
 | Windows | [E1](month-on-a-reversed-stack.md) |
 | Checks that passed for nothing | [U2](audit-saw-other-holds.md); [U3](audit-skipped-ephemeral-models.md); [U4](unit-test-lost-joined-rows.md); [U5](dbt-deleted-comments.md); [U6](audit-ended-a-colleagues-hold.md); [U7, X5, X6, K25](unit-tests-that-checked-nothing.md); [X7, X8](unit-tests-of-seeds-and-versions.md); [F7](verify-judged-without-grounds.md) |
-| [A cold node](../leading-when-ready.md), [a full disk](../one-account-of-the-disk.md); on one machine only | [F1, Z1, L8](cold-node-stops-all.md); [F5, Z3](copies-fill-a-disk.md); [Y1](returning-node-without-room.md) |
-| [A heavy write](../one-deadline.md) | [S1](ranked-facts-keyed-by-a-dimension.md); [L1, L2](each-try-had-its-own-limit.md); [N5](spilled-changes-read-back-at-once.md) |
+| [A cold node](../leading-when-ready.md), [a full disk](../one-account-of-the-disk.md) | [F1, Z1, L8](cold-node-stops-all.md); [F5, Z3](copies-fill-a-disk.md); [Y1, Y2](returning-node-without-room.md) |
+| [A warm failover](../landing-warm.md), [judging by work](../judging-the-work.md) | [Z2, F3, L10](failover-lands-cold.md); [K39](judged-by-a-small-test.md) |
+| Reads that did not say so | [A4](late-read-was-silent.md); [a stopped source that tried again](stopped-source-flickered.md) |
+| The rehearsal | [A window that read a hash](hashes-in-a-stack.md) |
+| [A heavy write](../one-deadline.md) | [S1](ranked-facts-keyed-by-a-dimension.md); [L1, L2](each-try-had-its-own-limit.md); [N5](spilled-changes-read-back-at-once.md); [H3](no-point-to-freeze.md); [L4, L11](parts-shrank-in-vain.md); [K52](outpaced-for-ever.md), at the cost of waits over 10 s for heavy writers |
 
 ## What has been checked
 | Independent test (model-run) | Found |
@@ -65,8 +70,8 @@ The probes of S1, L1, L2, L8, Z1 to Z3, D3, T13, X7 and X8 passed once each, on 
 The referee was stopped for it after 6 changes of `larkspur` with faults, so it gave no verdict.
 `PromisesIT` once broke the 10 s, at `fc9083ff`, on a machine that had over half its time stolen. It passed at `8800c3a5`.
 
-**Not run:** the referee on `parcels`, the 300 new seeds of the sources' random series (22 were), `soak-sources`, the 1,000 seeds of random edits, the count of rows read against 0.5, any benchmark, and anything on forty machines.
-So what these fixes cost in speed is unmeasured.
+**Not run:** the referee on `parcels`, the 300 new seeds of the sources' random series (22 were), `soak-sources`, the 1,000 seeds of random edits, and the count of rows read against 0.5.
+[The first fixes cost no speed that shows](../cost-of-the-fixes.md#the-first-fixes-of-07). No independent test has tried anything after `bfa35823`: the speed work, standbys, the judging by work, or the new catch-ups.
 
 **Not seen to fail without their fixes** were the tests of the checks' row above, and of D2, N10, K9, T10, T13, V1, V3, V4 and Y1. K12's was expected to fail before. The others were.
 
@@ -79,16 +84,14 @@ The independent tests read the changes to existing tests, and found these weaker
 | `SourceTableChangesIT` | A topic under a new key no longer loses its old records, which let W1 through | `EditedTopicIT` has both kinds of loss |
 | `AvroIT` | Some records gained a field, which hid W3 | `AvroRecordsTest` has it |
 | `FirstCopyIT` | "No warning" became "no warning but that of a stale source", which it does not demand | `PartialAnswersIT` demands it |
-| `LostUpdatesTest` | Its view is stopped by a rebuild, and no longer by a heavy write | Not mended |
-| `CacheWarmerTest`, `LeadersMoveBackTest` | A range of bytes for an exact count; nothing covers a warm-up that never ends | Not mended |
+| `LostUpdatesTest` | Its view is stopped by a rebuild, and no longer by a heavy write | It has both |
+| `CacheWarmerTest`, `LeadersMoveBackTest` | A range of bytes for an exact count; nothing covers a warm-up that never ends | Both are back |
 | The audit's `Link` | A false warning of a stale source or of `FLUSH` no longer fails it | Not mended |
 
 ## Leads
-- **Reading before leading.** With shards that only just fit into memory the lag was 20 s, as the JVM grew and pushed them out. `3a2a61fe` puts such a node on trial, and has only a unit test.
-  Z3 with `--migration` once lagged by 23.6 s around a change of coordinator, on crowded cores; it was not traced.
-- **For a warm failover.** `ColdNodes.dueTo` names what a node caches, so each shard's next leader can be added there. A planned stop does not wait for the reading. `Trial.watch` could judge every leader by its work.
-  Homes are still placed without a look at free disk, and loads' files and spills are outside the account. The write window does not price a cold replay.
-- **For heavy writes.** L3 and L4 share a cause: a gathered array is the key of a `MAX`. Parts of a large load get no allowance. A view that is always too dear should stay behind, and not take an allowance at each turn.
+- **Cold nodes.** The shards that are due to a node can change several times within seconds, and it reads them again each time. A planned stop does not wait for the reading. A new coordinator forgets who was resting. `Trial` and `FailingDisks` keep timers of their own.
+  Homes are still placed without a look at free disk, and loads' files and spills are outside the account. Z3 with `--migration` once lagged by 23.6 s around a change of coordinator, on crowded cores.
+- **For heavy writes.** A gathered array is still the key of a `MAX`. A view that is always too dear should stay behind, and not take an allowance at each turn. A restarted node once logged "Make room on this node's disk" with 66 GB free.
   No simulation reaches `Deadline`, as their epochs are charged outside the engine.
 - A sink with an unproven key was still starting 128 s after a restart, over 500,000 rows. A transaction that began after an `apply` twice got a needless `40001`.
 - Another time zone under a `TIMESTAMP` retention with totals may leave the frontier hours ahead. Just after a reverted removal of a retention, an old row was once accepted.

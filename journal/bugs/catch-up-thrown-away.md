@@ -14,4 +14,4 @@ Both rounds ended after the same time, whatever their size, so we take it that b
 
 **Cost.** A round that lasts over a second costs the coordinator a plan and a survey. One that changes every row runs to its end, and takes about twice as long as a rebuild would.
 
-**Still open.** A view that is set aside waits for a cancelled rebuild's way back.
+**Still open.** On forty machines the round was chosen, and [ran out of memory after 30 s](../where-the-time-goes.md#the-faults). A view that is set aside waits for a cancelled rebuild's way back.

@@ -1,6 +1,6 @@
 # A1 to A4: a starved migration, two low estimates and a stale read
 
-**Found by** an independent test (model-run) of 0.6, on unchanged nodes. Each repeated, and its control passed. The causes come from reading. **All are open.**
+**Found by** an independent test (model-run) of 0.6, on unchanged nodes. Each repeated, and its control passed. The causes come from reading. **A1 to A3 are open,** and [A4 is fixed](late-read-was-silent.md).
 
 | | How it showed | Cause | Likely fix | Test |
 |---|---|---|---|---|
