@@ -87,6 +87,11 @@ The independent tests read the changes to existing tests, and found these weaker
 | `LostUpdatesTest` | Its view is stopped by a rebuild, and no longer by a heavy write | It has both |
 | `CacheWarmerTest`, `LeadersMoveBackTest` | A range of bytes for an exact count; nothing covers a warm-up that never ends | Both are back |
 | The audit's `Link` | A false warning of a stale source or of `FLUSH` no longer fails it | Not mended |
+| `OneNodeSlowTest`, `BusyLinkTest` | A slow node now hands over, and has 13 s to lose its shards where it had 10, 11 for 6, and 7 for 5. Both still demand the 10 s, and only the first that nothing is replayed | Not mended |
+| `BorrowedPiecesTest` | Any node that has borrowed may lend, so needless lending passes | Not mended |
+| `CostlyLoadTest` | One case gives a round up itself, and so no longer shows that the coordinator would | Not mended |
+| `OutpacedTest.itEndsThenToo` | It passes unchanged, but bounds no writer's wait | A known issue |
+| `SimulatedCache`; `EditedUnderWrites` | The first models reading around, which eases `ColdDisksTest`. The second upgrades from levels 5 and 6 to 7, and no longer from 5 to 6 | |
 
 ## Leads
 - **Cold nodes.** The shards that are due to a node can change several times within seconds, and it reads them again each time. A planned stop does not wait for the reading. A new coordinator forgets who was resting. `Trial` and `FailingDisks` keep timers of their own.
