@@ -188,7 +188,7 @@ Both were at `b2db6b34`, and took 54 and 53 core-hours.
 | Half had scanned; 90%; all, s | 51.5; 67.5; 96 | 73.5; 137; 200 | 68; 123; 167 |
 | The load's slowest part, s | 337 | 428 | 419 |
 
-**It was probably the machines, but that is not shown.** The load, whose code did not change, took a quarter longer too. On a quiet machine the two builds take the same time, [15.7 s](results/three-graphs-5eaec788.txt) and [15.4](../docs/results/one-machine-0.6.txt).
+**It was probably the machines, but that is not shown.** The load, whose code did not change, took a quarter longer too. On a quiet machine the two builds take the same time, [15.7 s](results/three-graphs-5eaec788.txt) and [15.4](results/one-machine-0.6.txt).
 Only both builds on one set would settle it, and the benchmark needs a new load for each run.
 
 - **The 10 s broke once, with no fault injected.** An epoch of an ordinary size took 5.3 s, as a machine stalled. That node was called slow a second after it, and the replay took 3 s more. By these times that is the 13 s that the benchmark saw.
