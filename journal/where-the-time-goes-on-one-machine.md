@@ -56,3 +56,7 @@ Another such machine, at `c312afe1`, alternating with 0.6. Each cell is the medi
 - **`mobile-usage` may have become slower.** It was so in two pairs of three, and its backfills were in all three: 8.8, 9.3 and 9.7 s against 8.1, 7.9 and 9.5. We did not look for the cause.
 - **The command is still about 0.2 s a change,** of which the JVM and the driver are [0.125](command-start-up.md#a-fourth-look). With planning it is over a quarter of `parcels`, and nearly half of `larkspur`.
 - **Planning `parcels` gained nothing,** as its large changes reach most of its views. `larkspur` still waits for [the rehearsal's search](rehearsal.md#the-search-which-ends-last).
+
+### Is `mobile-usage` slower?
+Its backfills took longer in all three pairs above. So `bfa35823`, from before the work on speed, ran against `fc4f46f7`'s code, four times each with one seed: 14.4, 14.4, 13.7 and 14.4 s against 13.6, 12.7, 26.2 and 11.9.
+The 26.2 lost a fifth of its machine to the host, and did not hold its rate. So the whole is no slower. Change 03 is: it took 9.5 to 12.6 core-seconds for 8.4 to 9.1, and we have not looked for the cause.
