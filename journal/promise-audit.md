@@ -1339,3 +1339,16 @@ Seed 70110, seven at a time, with nothing else on the machine. The scenarios the
 | `borrowers` | One fault found no loan | All that was judged held |
 
 Both count as the known issue of a failover that costs more than a step. The check does not yet have the views that 0.6 added, a cold node, or probes for the bugs of 0.6.
+
+## 2027-01-10: all of it at fc4f46f7
+Seed 70211, seven at a time. Nothing else ran but a build in the last two minutes, and a test run in the last one. The scenarios took the load to 172 on 32 cores, and the host took a fifth of their time when we looked.
+**49 of 55 held, five broke a promise of time, and `replaced` missed two faults' moments.** No answer was wrong and no write was lost. The judge was not changed. `crashes` and `team` held P6.
+The first four below held at `1e80183c`, with another seed, so each may be a regression of the work on slow nodes and catch-ups. None is traced.
+
+| Scenario | Finding | What the logs show |
+|---|---|---|
+| `mixture` | **P3, P5, P10, P25, P34:** lags of 11 to 12.5 s and a wait of 10.9 s, under faults beside large `COPY`s. Views were catching up for 89 s, and a queued rebuild outlasted its command | One round lasted through three coordinators. Each estimated it afresh, and gave it twice that again. The rebuild was queued for nearly four minutes |
+| `rolling_upgrade` | **P3:** views were catching up for 34 s | The round was given up after 33 s, below level 7 |
+| `slow` | **P3, P49:** one read of every row lacked a write for 11.9 s, beside a follower that ran a tenth of the time | K41, which was 10.2 s |
+| `zones` | **P10, P82:** one transaction waited for 10.0 s, as the coordinator's zone was cut off | |
+| `borrowers` | **P2, P50:** the last read of every row did not end within 90 s, so those views' last rows were not judged | Its views are costly on purpose. We ran it once more, only to see whether that read hangs: it took 30 s. That run missed a fault's moment |

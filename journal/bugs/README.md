@@ -23,6 +23,7 @@ IDs such as T1 and K13 are those of the reports on `2a98fe00`. IDs that begin wi
 | Bugs | State |
 |---|---|
 | A zone's return | **New, and probably a regression of the trials:** [a lag of 22.7 s on forty machines](../where-the-time-goes.md#the-faults). No test |
+| The promise check's five | **New:** [lags of up to 12.5 s, and catch-ups of 34 and 89 s,](../promise-audit.md#2027-01-10-all-of-it-at-fc4f46f7) under faults on crowded cores. No tests |
 | L3, K46, K50 | [In part.](each-try-had-its-own-limit.md) L3's probe passes, with 7.4 s where 5 are asked |
 | F4, K53; K45, K51 | In part: [the choice comes first](catch-up-thrown-away.md), but on forty machines the catch-up ran out of memory; [three cases still give `55000`](no-point-to-freeze.md); [views that a migration uses](parts-shrank-in-vain.md) |
 | F2, K37; F8, K36; K42; K66 | In part: [a lost zone on capped disks](failover-lands-cold.md), and writers' 32%; [the slow start](writers-held-by-one-machine.md); [a full link](judged-by-a-small-test.md); [a rare key](backfill-fills-the-disk.md) |
@@ -66,9 +67,9 @@ No independent test has tried the fixes of V1, V3, W1 to W3 or Y1, though its fi
 At `8800c3a5` all 71 runs of the probes of the kinds lost, wrong and crash pass, with O2 to O5, N10 to N12, U6, D1, C15 and C16 among them, and so do their controls. `./shunt demo` ends well.
 The probes of S1, L1, L2, L8, Z1 to Z3, D3, T13, X7 and X8 passed once each, on their fixes' own builds. The controls of Z1, Z2 and L8 were not run.
 
-[The promise check](../promise-audit.md#2027-01-10-all-of-it-at-1e80183c) held in 51 of 55 scenarios: two broke P6, and two missed a fault's moment.
-The referee was stopped for it after 6 changes of `larkspur` with faults, so it gave no verdict.
-`PromisesIT` once broke the 10 s, at `fc9083ff`, on a machine that had over half its time stolen. It passed at `8800c3a5`.
+[The last promise check](../promise-audit.md#2027-01-10-all-of-it-at-fc4f46f7) held in 49 of 55 scenarios. Five broke a promise of time, and may be regressions.
+The referee has given no verdict on 0.7.
+`PromisesIT` has twice broken the 10 s on a crowded machine that had about half its time stolen, the second time with 10.02 s.
 
 **Not run:** the referee on `parcels`, the 300 new seeds of the sources' random series (22 were), `soak-sources`, the 1,000 seeds of random edits, and the count of rows read against 0.5.
 [The first fixes cost no speed that shows](../cost-of-the-fixes.md#the-first-fixes-of-07). No independent test has tried anything after `bfa35823`: the speed work, standbys, the judging by work, or the new catch-ups.
